@@ -272,7 +272,9 @@ def test_snapshot_and_branch_outlast_retention(start_cluster, tmp_path):
     branch.stop()
     assert list_paths(parent.bucket_directory, image_pattern)
     parent.run_admin_command("branch", "delete", "staging")
-    assert not any(path.is_file() for path in (parent.bucket_directory / "branches").rglob("*"))
+    directory = parent.bucket_directory / "branches"
+    remaining_paths = [path for path in directory.rglob("*") if path.is_file()]
+    assert remaining_paths == [directory / "staging" / "cluster"]
     parent.wait_for_deletion(
         lambda: not list_paths(parent.bucket_directory, image_pattern), "the images are deleted"
     )

@@ -25,6 +25,8 @@ pub use proxy::ProxySettings;
 pub use repair::RepairSettings;
 pub use scan::{ScanPlacement, ScanSettings};
 pub use storage::StorageSettings;
-pub use store::{ObjectStoreConfig, TestStoreSettings};
+pub use store::{
+    BRANCH_NAME_PREFIX, DirectoryCell, ObjectStoreConfig, TestStoreSettings, is_branch_prefix,
+};
 pub use topology::Topology;
 pub use writer::WriterSettings;

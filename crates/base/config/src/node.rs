@@ -11,6 +11,7 @@ const CONFIG_VARIABLE: &str = "LAKESHARED_CONFIG";
 const NODE_VARIABLE: &str = "LAKESHARED_NODE";
 const DATA_DIRECTORY_VARIABLE: &str = "LAKESHARED_DATA_DIR";
 const LOG_ID_VARIABLE: &str = "LAKESHARED_LOG_ID";
+const OBJECT_DIRECTORY_VARIABLE: &str = "LAKESHARED_OBJECT_DIR";
 
 #[derive(Clone, Debug)]
 pub struct NodeContext {
@@ -46,14 +47,16 @@ impl NodeContext {
 
     /// Returns the variables with which [`NodeContext::load_from_environment`] restores this
     /// context in a child process that can read the configuration at `config_path`.
-    pub fn build_environment(&self, config_path: &Path) -> [(&'static str, OsString); 4] {
+    pub fn build_environment(&self, config_path: &Path) -> [(&'static str, OsString); 5] {
         let log_id = self.config.get_credentials().log_id;
         let log_id = log_id.expect("a node binds its log ID before it starts a child");
+        let directory = self.config.object_store.directory.get_directory();
         [
             (CONFIG_VARIABLE, config_path.into()),
             (NODE_VARIABLE, self.name.clone().into()),
             (DATA_DIRECTORY_VARIABLE, self.data_directory.clone().into()),
             (LOG_ID_VARIABLE, log_id.to_string().into()),
+            (OBJECT_DIRECTORY_VARIABLE, directory.unwrap_or("").into()),
         ]
     }
 
@@ -67,6 +70,8 @@ impl NodeContext {
         let log_id = get_variable(LOG_ID_VARIABLE)?.to_string_lossy().parse();
         let log_id = log_id.map_err(|_| ConfigError::MissingVariable(LOG_ID_VARIABLE))?;
         context.config.bind_log_id(log_id)?;
+        let directory = get_variable(OBJECT_DIRECTORY_VARIABLE)?;
+        (context.config.object_store.directory).bind_directory(&directory.to_string_lossy())?;
         let topology_path = context.data_directory.join(NodeContext::TOPOLOGY_NAME);
         context.config.follow_topology_file(&topology_path);
         Ok(context)

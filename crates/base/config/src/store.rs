@@ -1,8 +1,47 @@
 //! The object store's address, and the faults that the test store injects.
 
+use std::sync::{Arc, OnceLock};
+
 use serde::{Deserialize, Serialize};
 
-use crate::Secret;
+use crate::{ConfigError, Secret};
+
+/// Precedes a branch's name in its key prefix, and in the name of its snapshot.
+pub const BRANCH_NAME_PREFIX: &str = "branches/";
+
+/// Returns whether `prefix` has the form of a branch's key prefix.
+pub fn is_branch_prefix(prefix: &str) -> bool {
+    let parent_segment = prefix.trim_end_matches('/').rsplit('/').nth(1);
+    parent_segment == BRANCH_NAME_PREFIX.strip_suffix('/')
+}
+
+/// The directory below the prefix that has the cluster's objects. It is empty except in a branch.
+///
+/// All clones of a configuration share one cell. It is not a setting, so comparisons ignore it.
+#[derive(Clone, Debug, Default)]
+pub struct DirectoryCell(Arc<OnceLock<String>>);
+
+impl PartialEq for DirectoryCell {
+    fn eq(&self, _: &DirectoryCell) -> bool {
+        true
+    }
+}
+
+impl Eq for DirectoryCell {}
+
+impl DirectoryCell {
+    pub fn get_directory(&self) -> Option<&str> {
+        self.0.get().map(String::as_str)
+    }
+
+    /// Fails if an earlier call passed another `directory`.
+    pub fn bind_directory(&self, directory: &str) -> Result<(), ConfigError> {
+        match self.0.get_or_init(|| directory.to_owned()) == directory {
+            true => Ok(()),
+            false => Err(ConfigError::ReplacedCluster),
+        }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,9 +69,17 @@ pub struct ObjectStoreConfig {
     /// An HTTP proxy that tunnels the connections to an `https://` endpoint. It can hold a password.
     #[serde(default)]
     pub proxy_url: Secret,
+    #[serde(skip)]
+    pub directory: DirectoryCell,
 }
 
 impl ObjectStoreConfig {
+    /// Returns the key prefix of the cluster's files. The cluster's record must have been read.
+    pub fn get_object_prefix(&self) -> String {
+        let segments = self.prefix.split('/').chain(self.directory.get_directory());
+        Vec::from_iter(segments.filter(|segment| !segment.is_empty())).join("/")
+    }
+
     pub fn format_location(&self) -> String {
         format!("s3://{}/{} at {}", self.bucket, self.prefix, self.endpoint)
     }

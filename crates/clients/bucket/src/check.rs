@@ -76,9 +76,8 @@ impl Bucket {
     /// Returns whether the store accepted the condition in `mode`.
     async fn put_probe(&self, mode: PutMode, attempt: Attempt) -> Result<bool, AttemptError> {
         let path = Path::from(PROBE_OBJECT_NAME);
-        let request = self
-            .store
-            .put_opts(&path, PROBE_CONTENT.into(), mode.into());
+        let store = self.select_store(PROBE_OBJECT_NAME, attempt).await?;
+        let request = store.put_opts(&path, PROBE_CONTENT.into(), mode.into());
         match attempt.run_request(request).await {
             Err(AttemptError::Store(Error::Precondition { .. } | Error::AlreadyExists { .. })) => {
                 Ok(false)

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use lakeshared_config::ObjectStoreConfig;
+use lakeshared_config::{DirectoryCell, ObjectStoreConfig};
 use object_store::aws::AmazonS3Builder;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -46,6 +46,9 @@ pub struct Bucket {
     pub(crate) store: Arc<dyn ObjectStore>,
     /// `store` without its prefix.
     root_store: Arc<dyn ObjectStore>,
+    pub(crate) prefix: Arc<str>,
+    /// Set if the names are relative to the directory that the cluster's record names.
+    pub(crate) directory: Option<DirectoryCell>,
     pub(crate) runtime: Arc<Runtime>,
     pub(crate) retry_policy: RetryPolicy,
     pub(crate) uplink: Arc<Uplink>,
@@ -77,7 +80,8 @@ impl Bucket {
         let store = add_credentials(builder, config, |name| std::env::var(name).ok())?
             .build()
             .map_err(|error| BucketError::Setup(error.to_string()))?;
-        Ok(Bucket::new(Arc::new(store))?.with_prefix(&config.prefix))
+        let bucket = Bucket::new(Arc::new(store))?.with_prefix(&config.prefix);
+        Ok(bucket.with_directory(config.directory.clone()))
     }
 
     pub fn new(store: Arc<dyn ObjectStore>) -> Result<Bucket, BucketError> {
@@ -90,6 +94,8 @@ impl Bucket {
         Ok(Bucket {
             root_store: store.clone(),
             store,
+            prefix: "".into(),
+            directory: None,
             runtime: Arc::new(runtime),
             retry_policy: RetryPolicy::default(),
             uplink: Arc::new(Uplink::new()),
@@ -103,11 +109,13 @@ impl Bucket {
         Bucket::new(Arc::new(InMemory::new()))
     }
 
-    /// Returns a handle to the objects below `prefix`, which replaces this handle's prefix.
+    /// Returns a handle to the objects below `prefix`, which replaces this handle's prefix and directory.
     #[must_use]
     pub fn with_prefix(&self, prefix: &str) -> Bucket {
         Bucket {
             store: Arc::new(PrefixStore::new(self.root_store.clone(), prefix)),
+            prefix: prefix.into(),
+            directory: None,
             ..self.clone()
         }
     }
@@ -209,12 +217,14 @@ impl Bucket {
     }
 
     async fn upload_object(&self, name: &str, content: &Bytes) -> Result<(), BucketError> {
-        let path = Path::from(check_relative_name(name)?);
-        let upload = self.retry_policy.retry_operation(name, |attempt| {
-            let request = self.store.put(&path, content.clone().into());
-            self.uplink
-                .run_upload(attempt, content.len() as u64, request)
-        });
+        let path = &Path::from(check_relative_name(name)?);
+        let upload_once = |attempt| async move {
+            let store = self.select_store(name, attempt).await?;
+            let request = store.put(path, content.clone().into());
+            let byte_count = content.len() as u64;
+            self.uplink.run_upload(attempt, byte_count, request).await
+        };
+        let upload = self.retry_policy.retry_operation(name, upload_once);
         upload.await.map(drop)
     }
 
@@ -232,7 +242,8 @@ impl Bucket {
         let is_match = &is_match;
         let path = &Path::from(check_relative_name(directory)?);
         let list_once = |attempt: Attempt| async move {
-            let mut stream = self.store.list(Some(path));
+            let store = self.select_store(directory, attempt).await?;
+            let mut stream = store.list(Some(path));
             let mut objects = Vec::new();
             while let Some(object) = attempt.run_request(stream.try_next()).await? {
                 if !is_match(object.location.as_ref()) {
@@ -265,8 +276,11 @@ impl Bucket {
     }
 
     async fn delete_with_retries(&self, name: &str) -> Result<(), BucketError> {
-        let path = Path::from(check_relative_name(name)?);
-        let delete_once = |attempt: Attempt| attempt.run_request(self.store.delete(&path));
+        let path = &Path::from(check_relative_name(name)?);
+        let delete_once = |attempt: Attempt| async move {
+            let store = self.select_store(name, attempt).await?;
+            attempt.run_request(store.delete(path)).await
+        };
         match self.retry_policy.retry_operation(name, delete_once).await {
             Err(BucketError::NotFound { .. }) => Ok(()),
             result => result,
@@ -287,29 +301,38 @@ impl Bucket {
         options: GetOptions,
         attempt: Attempt,
     ) -> Result<(Bytes, Option<String>), AttemptError> {
-        let path = Path::from(name);
-        let is_whole_object = options.range.is_none();
         let store = match name.starts_with('/') {
-            true => &self.root_store,
-            false => &self.store,
+            true => self.root_store.clone(),
+            false => self.select_store(name, attempt).await?,
         };
-        let request = store.get_opts(&path, options);
-        let response = attempt.run_request(request).await?;
-        let etag = response.meta.e_tag.clone();
-        let mut content = Vec::new();
-        // The size is only a hint, so an absurd one must not abort the process.
-        let _ = content.try_reserve_exact((response.range.end - response.range.start) as usize);
-        // The timeout applies to each piece. When many downloads share a link, a timeout on the whole
-        // body would discard all of them shortly before their end.
-        let mut pieces = response.into_stream();
-        while let Some(piece) = attempt.run_request(pieces.try_next()).await? {
-            content.extend_from_slice(&piece);
-        }
-        if is_whole_object {
-            validate_content(&content).map_err(AttemptError::Store)?;
-        }
-        Ok((content.into(), etag))
+        download_object(&*store, name, options, attempt).await
     }
+}
+
+pub(crate) async fn download_object(
+    store: &dyn ObjectStore,
+    name: &str,
+    options: GetOptions,
+    attempt: Attempt,
+) -> Result<(Bytes, Option<String>), AttemptError> {
+    let path = Path::from(name);
+    let is_whole_object = options.range.is_none();
+    let request = store.get_opts(&path, options);
+    let response = attempt.run_request(request).await?;
+    let etag = response.meta.e_tag.clone();
+    let mut content = Vec::new();
+    // The size is only a hint, so an absurd one must not abort the process.
+    let _ = content.try_reserve_exact((response.range.end - response.range.start) as usize);
+    // The timeout applies to each piece. When many downloads share a link, a timeout on the whole
+    // body would discard all of them shortly before their end.
+    let mut pieces = response.into_stream();
+    while let Some(piece) = attempt.run_request(pieces.try_next()).await? {
+        content.extend_from_slice(&piece);
+    }
+    if is_whole_object {
+        validate_content(&content).map_err(AttemptError::Store)?;
+    }
+    Ok((content.into(), etag))
 }
 
 pub(crate) fn check_relative_name(name: &str) -> Result<&str, BucketError> {

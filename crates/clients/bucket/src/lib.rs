@@ -3,6 +3,7 @@
 mod check;
 mod client;
 mod credentials;
+mod directory;
 mod download_limiter;
 mod error;
 mod record;
@@ -14,6 +15,7 @@ mod uplink;
 pub use bytes::Bytes;
 pub use check::PROBE_OBJECT_NAME;
 pub use client::{Bucket, ObjectInfo};
+pub use directory::CLUSTER_RECORD_NAME;
 pub use download_limiter::{DownloadLimiter, DownloadPermit};
 pub use error::BucketError;
 pub use record::{RecordUpdate, RecordVersion, Versioned};

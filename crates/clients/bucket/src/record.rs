@@ -263,7 +263,8 @@ impl Bucket {
             })
         });
         let (path, byte_count) = (Path::from(name), content.len() as u64);
-        let request = self.store.put_opts(&path, content.into(), mode.into());
+        let store = self.select_store(name, attempt).await?;
+        let request = store.put_opts(&path, content.into(), mode.into());
         let refusal = match self.uplink.run_upload(attempt, byte_count, request).await {
             Ok(result) => return Ok(PutOutcome::Stored { etag: result.e_tag }),
             Err(AttemptError::Store(

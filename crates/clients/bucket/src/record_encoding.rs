@@ -43,18 +43,31 @@ pub(crate) fn encode_record<T: Record>(history: &WriteHistory, value: &T) -> Byt
 }
 
 pub(crate) fn decode_record<T: Record>(content: &[u8]) -> Result<(WriteHistory, T), String> {
-    let (content, checksum) = content.split_last_chunk().ok_or("it is too short")?;
-    if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) {
-        return Err("its checksum does not match".to_owned());
-    }
-    match content.split_first_chunk() {
+    match strip_checksum(content)?.split_first_chunk() {
         Some((MAGIC, content)) => decode_tagged(content),
         Some((UNTAGGED_MAGIC, content)) => decode_untagged(content),
         _ => Err("it is not a record that this release reads".to_owned()),
     }
 }
 
-/// Fails if writing the result again would lose a field.
+fn strip_checksum(content: &[u8]) -> Result<&[u8], String> {
+    let (content, checksum) = content.split_last_chunk().ok_or("it is too short")?;
+    match crc32c::crc32c(content) == u32::from_le_bytes(*checksum) {
+        true => Ok(content),
+        false => Err("its checksum does not match".to_owned()),
+    }
+}
+
+/// Returns the string `field` of a record of any type. The result is empty if the record lacks it.
+pub(crate) fn decode_text_field(content: &[u8], field: &str) -> Result<String, String> {
+    let Some(mut content) = strip_checksum(content)?.strip_prefix(MAGIC) else {
+        return Ok(String::new());
+    };
+    let record = rmpv::decode::read_value_with_max_depth(&mut content, MAX_NESTING_DEPTH);
+    let record = record.map_err(|error| error.to_string())?;
+    Ok(record[1][field].as_str().unwrap_or_default().to_owned())
+}
+
 /// Decodes MessagePack with field names, and refuses a field that `T` lacks.
 pub fn decode_tagged<T: Serialize + DeserializeOwned>(content: &[u8]) -> Result<T, String> {
     let mut deserializer = rmp_serde::Deserializer::from_read_ref(content);

@@ -14,7 +14,7 @@ use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
 use crate::manifest_format::{download_part, encode_part};
-use crate::snapshots::read_snapshot_manifest;
+use crate::snapshots::{find_snapshot_at, read_snapshot_manifest};
 use crate::{FileKind, FileRef, GcState, LakeError, Manifest, ManifestRoot, Retention, ShardOwner};
 
 const CACHED_PAGE_COUNT: usize = 128;
@@ -107,8 +107,9 @@ impl ShardOwner {
 pub struct ArchiveReader {
     bucket: Bucket,
     pages: Cache<String, Arc<Vec<IndexEntry>>>,
-    /// By covered LSN, and whether the manifest is that of a snapshot.
-    manifests: Cache<(ShardId, Lsn, bool), Arc<Manifest>>,
+    /// By the name of the archive's file, or the ID of the snapshot's holds. Two snapshots of one LSN
+    /// can keep different files.
+    manifests: Cache<(ShardId, String), Arc<Manifest>>,
 }
 
 impl ArchiveReader {
@@ -149,10 +150,14 @@ impl ArchiveReader {
         let archive = self.find_archive(gc, |entry| lsn < entry.end_lsn)?;
         match archive.filter(|archive| archive.entry.start_lsn <= lsn) {
             Some(archive) => self.read_archive(current, &archive),
-            None => self.manifests.get_or_insert_with(&(shard, lsn, true), || {
-                let manifest = read_snapshot_manifest(&self.bucket, current, lsn)?;
-                Ok(narrow_manifest(manifest.ok_or_else(build_error)?, current))
-            }),
+            None => {
+                let (_, snapshot) = find_snapshot_at(&self.bucket, lsn)?.ok_or_else(build_error)?;
+                let key = (shard, snapshot.hold_id.clone());
+                self.manifests.get_or_insert_with(&key, || {
+                    let manifest = read_snapshot_manifest(&self.bucket, current, &snapshot)?;
+                    Ok(narrow_manifest(manifest.ok_or_else(build_error)?, current))
+                })
+            }
         }
     }
 
@@ -162,7 +167,7 @@ impl ArchiveReader {
         current: &Manifest,
         archive: &Archive,
     ) -> Result<Arc<Manifest>, LakeError> {
-        let key = (current.shard, archive.entry.end_lsn, false);
+        let key = (current.shard, archive.entry.file.name.clone());
         (self.manifests).get_or_insert_with(&key, || {
             Ok(narrow_manifest(self.download_archive(archive)?, current))
         })

@@ -47,6 +47,10 @@ pub enum LakeError {
     DuplicateSnapshot(String),
     #[error("snapshot {0:?} does not exist")]
     UnknownSnapshot(String),
+    #[error("another command has deleted a backup whose files this one shares")]
+    OvertakenBackup,
+    #[error("a deletion of this branch has begun; repeat `lakeshared branch delete`")]
+    SealedSnapshots,
     #[error("{0} cannot be scanned until it has a newer Parquet image")]
     AwaitingImage(StripeId),
     #[error("the manifest has no user table {0}")]

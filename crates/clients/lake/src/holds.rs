@@ -35,6 +35,11 @@ impl Hold {
             ..Hold::default()
         }
     }
+
+    /// A snapshot of a shard without files has only a manifest.
+    fn is_released(&self) -> bool {
+        self.file_names.is_empty() && self.manifest.is_none()
+    }
 }
 
 impl Record for Hold {
@@ -90,15 +95,7 @@ pub fn release_holds(bucket: &Bucket, layout: ShardLayout, id: &str) -> Result<(
     let shards = layout.list_shards();
     let names: Vec<String> = shards.map(|shard| get_hold_name(shard, id)).collect();
     map_concurrently(&names, READ_THREAD_COUNT, |name| {
-        loop {
-            let result = match bucket.read_record::<Hold>(name)? {
-                Some(record) => bucket.swap_record(name, &record.version, &Hold::default()),
-                None => bucket.create_record(name, &Hold::default()),
-            };
-            if !matches!(result, Err(BucketError::Conflict { .. })) {
-                return result;
-            }
-        }
+        bucket.overwrite_record(name, &Hold::default(), || Ok(true))
     })?;
     Ok(())
 }
@@ -106,7 +103,13 @@ pub fn release_holds(bucket: &Bucket, layout: ShardLayout, id: &str) -> Result<(
 /// The holds of one shard. Each is downloaded again only if its size or time has changed.
 #[derive(Default)]
 pub struct HoldCache {
-    holds: HashMap<ObjectInfo, Hold>,
+    holds: HashMap<ObjectInfo, CachedHold>,
+}
+
+struct CachedHold {
+    file_names: BTreeSet<String>,
+    expiry_time: Option<SystemTime>,
+    is_released: bool,
 }
 
 impl HoldCache {
@@ -120,14 +123,13 @@ impl HoldCache {
             let mut has_release = false;
             for object in objects.iter().filter(|object| new_objects.contains(object)) {
                 if let Some(record) = bucket.read_record::<Hold>(&object.name)? {
-                    has_release |= record.value.file_names.is_empty();
-                    self.holds.insert(
-                        object.clone(),
-                        Hold {
-                            manifest: None,
-                            ..record.value
-                        },
-                    );
+                    let hold = CachedHold {
+                        is_released: record.value.is_released(),
+                        file_names: record.value.file_names,
+                        expiry_time: record.value.expiry_time,
+                    };
+                    has_release |= hold.is_released;
+                    self.holds.insert(object.clone(), hold);
                 }
             }
             if !has_release {
@@ -142,10 +144,7 @@ impl HoldCache {
         now: SystemTime,
     ) -> Result<(), BucketError> {
         let expired_holds = self.holds.iter().filter(|(object, hold)| {
-            let release_time = hold
-                .file_names
-                .is_empty()
-                .then_some(object.modification_time);
+            let release_time = hold.is_released.then_some(object.modification_time);
             (release_time.or(hold.expiry_time))
                 .is_some_and(|time| has_elapsed(RELEASED_HOLD_LIFETIME, time, now))
         });

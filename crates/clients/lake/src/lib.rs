@@ -28,7 +28,7 @@ mod threads;
 mod watcher;
 
 pub use archive::{Archive, ArchiveReader, IndexEntry};
-pub use backup::{BackupReport, copy_backup, delete_old_backups};
+pub use backup::{BackupReport, VerifiedFiles, copy_backup, delete_old_backups};
 pub use cache::{CacheDirectory, CachePriority, FileCache, ReadMode};
 pub use coverage::CoverageWatcher;
 pub use determinism::{generate_unique_id, get_creation_time, make_thread_deterministic};
@@ -61,6 +61,7 @@ pub use pins::{
 pub use row_activity::{RowActivity, WordBounds};
 pub use snapshots::{
     Snapshot, SnapshotCatalog, find_snapshot_at, is_valid_snapshot_name, read_snapshots,
+    seal_snapshots,
 };
 pub use split::{read_live_roots, read_shard_trees, retire_shards, sweep_retired_shards};
 pub use threads::{join_thread, map_concurrently};

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use lakeshared_bucket::{Bucket, BucketError, Record};
-use lakeshared_types::{Lsn, ShardId, ShardMap};
+use lakeshared_config::BRANCH_NAME_PREFIX;
+use lakeshared_types::{Lsn, ShardId, ShardLayout, ShardMap};
 use serde::{Deserialize, Serialize};
 
 use crate::holds::{Hold, get_hold_name};
@@ -16,6 +17,7 @@ use crate::threads::{READ_THREAD_COUNT, map_concurrently};
 use crate::{LakeError, Manifest, ManifestRoot, release_holds};
 
 const RECORD_NAME: &str = "snapshots";
+pub(crate) const HOLD_ID_PREFIX: &str = "snapshot-";
 const MAX_NAME_BYTES: usize = 63;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +36,9 @@ pub struct Snapshot {
 #[derive(Default, Serialize, Deserialize)]
 pub struct SnapshotCatalog {
     snapshots: BTreeMap<String, Snapshot>,
+    /// Set by the deletion of the branch that has this record.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_sealed: bool,
 }
 
 impl Record for SnapshotCatalog {}
@@ -45,7 +50,7 @@ impl Snapshot {
         expiry_time: Option<SystemTime>,
         doubling_count: u8,
     ) -> Snapshot {
-        let hold_id = format!("snapshot-{:016x}", crate::generate_unique_id());
+        let hold_id = format!("{HOLD_ID_PREFIX}{:016x}", crate::generate_unique_id());
         Snapshot {
             lsn,
             last_commit_time,
@@ -75,6 +80,20 @@ impl Snapshot {
         root.map(|root| root.load_manifest(bucket)).transpose()
     }
 
+    /// Returns the manifests of the snapshot `name`, whose holds are in `layout`, in shard order.
+    pub fn read_manifests(
+        &self,
+        bucket: &Bucket,
+        layout: ShardLayout,
+        name: &str,
+    ) -> Result<Vec<Arc<Manifest>>, LakeError> {
+        let shards = Vec::from_iter(layout.list_shards());
+        map_concurrently(&shards, READ_THREAD_COUNT, |&shard| {
+            (self.read_manifest(bucket, shard)?)
+                .ok_or_else(|| LakeError::UnknownSnapshot(name.to_owned()))
+        })
+    }
+
     /// Keeps the files of `manifests` under `name`. `check_files` runs once the holds exist, and must
     /// fail unless a pin or another snapshot has protected those files until then.
     pub fn create(
@@ -84,8 +103,11 @@ impl Snapshot {
         manifests: &[Manifest],
         check_files: impl FnOnce() -> Result<(), LakeError>,
     ) -> Result<(), LakeError> {
-        update_catalog(bucket, |snapshots| {
-            match snapshots.insert(name.to_owned(), self.clone()) {
+        update_catalog_record(bucket, |catalog| {
+            if catalog.is_sealed {
+                return Err(LakeError::SealedSnapshots);
+            }
+            match catalog.snapshots.insert(name.to_owned(), self.clone()) {
                 Some(_) => Err(LakeError::DuplicateSnapshot(name.to_owned())),
                 None => Ok(()),
             }
@@ -167,25 +189,33 @@ pub fn read_snapshots(bucket: &Bucket) -> Result<BTreeMap<String, Snapshot>, Lak
         .unwrap_or_default())
 }
 
-/// Returns a readable snapshot at exactly `lsn`, and its name.
+/// Makes each later creation of a snapshot or a branch fail. Returns false instead if a branch exists.
+pub fn seal_snapshots(bucket: &Bucket) -> Result<bool, LakeError> {
+    update_catalog_record(bucket, |catalog| {
+        let mut names = catalog.snapshots.keys();
+        catalog.is_sealed = !names.any(|name| name.starts_with(BRANCH_NAME_PREFIX));
+        Ok(catalog.is_sealed)
+    })
+}
+
+/// Returns a readable snapshot at exactly `lsn`, and its name. It prefers one that is not a branch's,
+/// which a repeated creation of that branch deletes.
 pub fn find_snapshot_at(
     bucket: &Bucket,
     lsn: Lsn,
 ) -> Result<Option<(String, Snapshot)>, LakeError> {
-    let mut snapshots = read_snapshots(bucket)?.into_iter();
+    let snapshots = read_snapshots(bucket)?.into_iter();
     Ok(snapshots
-        .find(|(_, snapshot)| snapshot.lsn == lsn && snapshot.is_readable(SystemTime::now())))
+        .filter(|(_, snapshot)| snapshot.lsn == lsn && snapshot.is_readable(SystemTime::now()))
+        .min_by_key(|(name, _)| name.starts_with(BRANCH_NAME_PREFIX)))
 }
 
-/// Returns the manifest of the shard of `current`, or of its ancestor, in a snapshot at `lsn`.
+/// Returns the manifest of the shard of `current`, or of its ancestor, in `snapshot`.
 pub(crate) fn read_snapshot_manifest(
     bucket: &Bucket,
     current: &Manifest,
-    lsn: Lsn,
+    snapshot: &Snapshot,
 ) -> Result<Option<Arc<Manifest>>, LakeError> {
-    let Some((_, snapshot)) = find_snapshot_at(bucket, lsn)? else {
-        return Ok(None);
-    };
     let (shard, shard_count) = (current.shard, current.gc.shard_count);
     let later_count = shard
         .get_doubling_count()
@@ -202,17 +232,24 @@ fn update_catalog(
     bucket: &Bucket,
     change: impl Fn(&mut BTreeMap<String, Snapshot>) -> Result<(), LakeError>,
 ) -> Result<(), LakeError> {
+    update_catalog_record(bucket, |catalog| change(&mut catalog.snapshots))
+}
+
+fn update_catalog_record<T>(
+    bucket: &Bucket,
+    change: impl Fn(&mut SnapshotCatalog) -> Result<T, LakeError>,
+) -> Result<T, LakeError> {
     loop {
         let record = bucket.read_record::<SnapshotCatalog>(RECORD_NAME)?;
         let (catalog, version) = record.map(|record| (record.value, record.version)).unzip();
         let mut catalog = catalog.unwrap_or_default();
-        change(&mut catalog.snapshots)?;
+        let output = change(&mut catalog)?;
         let result = match version {
             Some(version) => bucket.swap_record(RECORD_NAME, &version, &catalog),
             None => bucket.create_record(RECORD_NAME, &catalog),
         };
         if !matches!(result, Err(BucketError::Conflict { .. })) {
-            return Ok(result.map(drop)?);
+            return Ok(result.map(|_| output)?);
         }
     }
 }

@@ -125,6 +125,7 @@ impl Change<'_> {
         let RecordUpdate::Changed(record) = update else {
             return Ok(());
         };
+        (self.config.object_store.directory).bind_directory(&record.value.directory)?;
         let (mut expected, actual) = (self.record.value.placement.clone(), &record.value.placement);
         for step in [Placement::switch_followers, Placement::finish_change] {
             if expected.get_generation() < actual.get_generation() {

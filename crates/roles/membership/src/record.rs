@@ -10,9 +10,12 @@ use lakeshared_types::{FORMAT_VERSION, ShardMap};
 use serde::{Deserialize, Serialize};
 
 use crate::SharedSettings;
+use crate::backup_record::is_backup_bucket;
 use crate::untagged_record::decode_untagged_record;
 
-pub const RECORD_NAME: &str = "cluster";
+pub const RECORD_NAME: &str = lakeshared_bucket::CLUSTER_RECORD_NAME;
+/// The `cluster_id` in the record of a deleted branch.
+const DELETED_CLUSTER_ID: &str = "a deleted branch";
 /// After a conflict, a writer waits for a random part of a delay that doubles up to the maximum.
 const MIN_CONFLICT_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(5);
@@ -31,6 +34,9 @@ pub struct ClusterRecord {
     pub members: Vec<Member>,
     /// Absent in an upgraded cluster until they are published.
     pub settings: Option<SharedSettings>,
+    /// Below the prefix, it has all other objects. Only a branch has one, and none is used twice.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub directory: String,
 }
 
 impl Record for ClusterRecord {
@@ -71,11 +77,21 @@ impl ClusterRecord {
     }
 
     /// Returns the record of the complete cluster that `config` describes, and binds `config` to
-    /// its log.
+    /// its log. It refuses a bucket of backups, unless [`load_source_topology`] has accepted it.
     pub fn read(bucket: &Bucket, config: &ClusterConfig) -> anyhow::Result<Versioned<Self>> {
+        let is_bound = config.get_credentials().log_id.is_some();
+        ClusterRecord::read_and_bind(bucket, config, is_bound)
+    }
+
+    fn read_and_bind(
+        bucket: &Bucket,
+        config: &ClusterConfig,
+        accepts_backups: bool,
+    ) -> anyhow::Result<Versioned<Self>> {
         let record = ClusterRecord::find(bucket)?.context(
             "it holds no cluster; check object_store.prefix, or run `lakeshared create`",
         )?;
+        ensure!(!record.value.is_deleted(), "the branch was deleted");
         record.value.check_cluster_id(config)?;
         ensure!(
             record.value.is_complete,
@@ -92,6 +108,11 @@ impl ClusterRecord {
             "shard_map cannot change: the cluster has shard_count = {} and blocks_per_stripe = {}",
             shard_map.shard_count,
             shard_map.blocks_per_stripe
+        );
+        (config.object_store.directory).bind_directory(&record.value.directory)?;
+        ensure!(
+            accepts_backups || !is_backup_bucket(bucket)?,
+            "it holds backups; restore one first, or use the cluster's own configuration file"
         );
         config.bind_log_id(LogRecord::read(bucket)?.log_id)?;
         Ok(record)
@@ -156,6 +177,22 @@ impl ClusterRecord {
         Ok(())
     }
 
+    /// Gives a branch a directory that no earlier branch of its name has used.
+    pub fn replace_directory(&mut self) {
+        self.directory = format!("{:016x}", rand::random::<u64>());
+    }
+
+    /// No node runs with the result, and no object of the branch is needed any longer.
+    pub fn mark_deleted(&mut self) {
+        (self.is_complete, self.cluster_id) = (false, DELETED_CLUSTER_ID.to_owned());
+        (self.members, self.settings) = (Vec::new(), None);
+        self.replace_directory();
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.cluster_id == DELETED_CLUSTER_ID
+    }
+
     pub fn check_cluster_id(&self, config: &ClusterConfig) -> anyhow::Result<()> {
         ensure!(
             self.cluster_id == config.cluster_id,
@@ -184,6 +221,15 @@ pub(crate) fn apply_record(config: &ClusterConfig, record: &Versioned<ClusterRec
 /// Makes `config` return the cluster's present members and placement.
 pub fn load_topology(config: &ClusterConfig) -> anyhow::Result<()> {
     load_topology_within(config, RetryPolicy::default().total_timeout)
+}
+
+/// Like [`load_topology`], but also accepts a bucket of backups. The caller must use only the bucket.
+pub fn load_source_topology(config: &ClusterConfig) -> anyhow::Result<()> {
+    let record = use_bucket(config, |bucket| {
+        ClusterRecord::read_and_bind(bucket, config, true)
+    })?;
+    apply_record(config, &record);
+    Ok(())
 }
 
 /// Stops retrying after `total_timeout`.

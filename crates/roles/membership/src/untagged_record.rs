@@ -51,6 +51,7 @@ pub(crate) fn decode_untagged_record(version: u32, encoding: &[u8]) -> Option<Cl
             .map(Member::new)
             .collect(),
         settings: None,
+        directory: String::new(),
         placement,
     })
 }

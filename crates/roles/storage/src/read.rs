@@ -10,7 +10,7 @@ use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, Page, StripeId};
 use crate::cache::{PageVersion, ReadCost};
 use crate::context::Context;
 use crate::head::FrozenLayer;
-use crate::history::{load_earlier_version, load_state_at, resolve_visibility};
+use crate::history::{load_state_at, read_earlier_version, resolve_visibility};
 use crate::layer::Layer;
 use crate::rebuild::PageBuilder;
 use crate::shard::{Shard, ShardView};
@@ -57,11 +57,17 @@ impl PageRead {
         mode: ReadMode,
     ) -> anyhow::Result<Vec<Page>> {
         let mut pages = if self.is_archived() {
-            let version =
-                load_earlier_version(context, self.version.get_manifest(), self.lsn, mode)?;
-            let mut builder = PageBuilder::new(self.stripe, self.blocks.clone(), self.lsn);
-            builder.apply_version(context, &version, &[], mode)?;
-            builder.pages
+            read_earlier_version(
+                context,
+                self.version.get_manifest(),
+                self.lsn,
+                mode,
+                |version| {
+                    let mut builder = PageBuilder::new(self.stripe, self.blocks.clone(), self.lsn);
+                    builder.apply_version(context, version, &[], mode)?;
+                    Ok(builder.pages)
+                },
+            )?
         } else {
             self.build_recent_pages(context, mode)?
         };

@@ -34,7 +34,8 @@ impl Warehouse {
             store.prefix.bytes().all(is_url_safe),
             "Iceberg needs an object_store.prefix of only letters, digits and the characters /-_.="
         );
-        let segments = store.prefix.split('/').filter(|text| !text.is_empty());
+        let object_prefix = store.get_object_prefix();
+        let segments = object_prefix.split_terminator('/');
         let prefix: String = segments.flat_map(|segment| [segment, "/"]).collect();
         Ok(Warehouse {
             bucket,

@@ -8,3 +8,4 @@ mod history;
 mod log_files;
 mod ownership;
 mod page_images;
+mod snapshots;

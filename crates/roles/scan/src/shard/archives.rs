@@ -22,6 +22,11 @@ type ArchiveResult = Result<Arc<StripeDirectory>, ScanError>;
 pub struct ArchiveReads(BTreeMap<Lsn, Option<(Instant, ArchiveResult)>>);
 
 impl ArchiveReads {
+    /// Makes the next view at `lsn` read its archive again, unless a read is running.
+    pub fn remove_result(&mut self, lsn: Lsn) {
+        (self.0).retain(|&other, read| other != lsn || read.is_none());
+    }
+
     pub fn remove_expired_results(&mut self) {
         (self.0).retain(|_, read| {
             read.as_ref()

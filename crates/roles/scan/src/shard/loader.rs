@@ -208,13 +208,21 @@ impl Shard {
             self.refresh_files();
         }
         for (positions, error) in failures {
-            let is_outdated = !batch.files.is_archive
-                && !Arc::ptr_eq(&self.state.lock().directory, &batch.files.directory);
+            // The archive can have expired, while a snapshot keeps its LSN with other files.
+            let has_stale_archive = batch.files.is_archive && !is_store_unavailable(&error);
+            let is_outdated = has_stale_archive
+                || !batch.files.is_archive
+                    && !Arc::ptr_eq(&self.state.lock().directory, &batch.files.directory);
             let error = self.convert_load_error(&error, is_outdated);
             let mut state = self.state.lock();
             for position in positions {
-                if let Some(table) = state.catalog.get_table(batch.keys[position]) {
+                let key = batch.keys[position];
+                if let Some(table) = state.catalog.get_table(key) {
                     table.fail_load(&batch.loads[position], error.as_ref());
+                }
+                if let Some(lsn) = key.view_lsn.filter(|_| has_stale_archive) {
+                    state.catalog.views.remove(&(key.relation, lsn));
+                    state.archive_reads.remove_result(lsn);
                 }
             }
         }

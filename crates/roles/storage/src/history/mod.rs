@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use lakeshared_bucket::Bucket;
+use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_lake::{ArchiveReader, LakeError, Manifest, ManifestWatcher, ReadMode};
 use lakeshared_pgstate::SystemState;
 use lakeshared_storage_client::StorageError;
@@ -55,7 +55,36 @@ impl HistoryCache {
     }
 }
 
-/// Returns the version for an `lsn` below the history floor of `current`.
+/// Passes the version for an `lsn` below the history floor of `current` to `read`.
+///
+/// A cached version can be that of an expired archive or a deleted snapshot, while another snapshot
+/// keeps `lsn` with other files. So a missing file discards the version, and repeats the call once.
+pub(crate) fn read_earlier_version<T>(
+    context: &Context,
+    current: &Manifest,
+    lsn: Lsn,
+    mode: ReadMode,
+    read: impl Fn(&Version) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let is_missing_file = |error: &anyhow::Error| {
+        let error = error.downcast_ref();
+        matches!(error, Some(LakeError::Bucket(BucketError::NotFound { .. })))
+    };
+    match read(&*load_earlier_version(context, current, lsn, mode)?) {
+        Err(error) if is_missing_file(&error) => {
+            (context.history.versions.lock())
+                .retain(|version| !covers_lsn(version.get_manifest(), current.shard, lsn));
+            read(&*load_earlier_version(context, current, lsn, mode)?)
+        }
+        result => result,
+    }
+}
+
+fn covers_lsn(manifest: &Manifest, shard: ShardId, lsn: Lsn) -> bool {
+    manifest.shard == shard && (manifest.gc.history_floor..=manifest.covered_lsn).contains(&lsn)
+}
+
+/// Returns a version for an `lsn` below the history floor of `current`. Its files can be deleted.
 pub(crate) fn load_earlier_version(
     context: &Context,
     current: &Manifest,
@@ -65,10 +94,8 @@ pub(crate) fn load_earlier_version(
     let cache = &context.history;
     let use_version = |new_version: Option<Arc<Version>>| {
         let mut versions = cache.versions.lock();
-        let index = (versions.iter().map(|version| version.get_manifest())).position(|manifest| {
-            manifest.shard == current.shard
-                && (manifest.gc.history_floor..=manifest.covered_lsn).contains(&lsn)
-        });
+        let index = (versions.iter())
+            .position(|version| covers_lsn(version.get_manifest(), current.shard, lsn));
         let version = index
             .and_then(|index| versions.remove(index))
             .or(new_version)?;

@@ -8,10 +8,10 @@ use anyhow::ensure;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{
-    BackupReport, HistoryPin, LakeError, Manifest, Snapshot, copy_backup, find_snapshot_at,
-    map_concurrently, read_snapshots,
+    BackupReport, HistoryPin, LakeError, Manifest, Snapshot, VerifiedFiles, copy_backup,
+    find_snapshot_at, map_concurrently, read_snapshots,
 };
-use lakeshared_types::{Lsn, ShardId};
+use lakeshared_types::Lsn;
 
 use super::clip::{clip_manifests, find_state_manifest};
 use super::position::{Position, RestoreTarget, find_position, load_position};
@@ -67,12 +67,7 @@ impl HistorySource {
                     .get_layout()
                     .shard_map
                     .get_layout(snapshot.doubling_count);
-                let shards = Vec::from_iter(layout.list_shards());
-                let manifests = map_concurrently(&shards, concurrency, |&shard: &ShardId| {
-                    snapshot
-                        .read_manifest(bucket, shard)?
-                        .ok_or_else(|| LakeError::UnknownSnapshot(name.clone()))
-                })?;
+                let manifests = snapshot.read_manifests(bucket, layout, name)?;
                 let manifest = find_state_manifest(&manifests, snapshot.lsn);
                 let position = load_position(&context, manifest, snapshot.lsn, Lsn::INVALID)?;
                 // The snapshot lacks the files of any other LSN.
@@ -142,14 +137,24 @@ impl HistorySource {
     }
 
     /// Copies the position to the backups in `destination`.
-    pub fn copy_backup(&self, destination: &Bucket) -> Result<BackupReport, LakeError> {
-        let snapshot = self.build_snapshot(None);
-        copy_backup(
-            self.pin.get_bucket(),
-            destination,
-            &snapshot,
-            self.manifests.clone(),
-        )
+    pub fn copy_backup(
+        &self,
+        destination: &Bucket,
+        verified_files: &mut VerifiedFiles,
+    ) -> Result<BackupReport, LakeError> {
+        loop {
+            let result = copy_backup(
+                self.pin.get_bucket(),
+                destination,
+                self.pin.get_layout().shard_map,
+                &self.build_snapshot(None),
+                self.manifests.clone(),
+                verified_files,
+            );
+            if !matches!(result, Err(LakeError::OvertakenBackup)) {
+                return result;
+            }
+        }
     }
 
     /// Fails if garbage collection may have deleted one of the position's files.

@@ -201,7 +201,7 @@ impl Simulation {
         let (_, lsn) = self.find_retained_lsns()?;
         let (source, _directory) = self.open_source(bucket, lsn)?;
         let destination = bucket.with_prefix(BACKUP_PREFIX);
-        source.copy_backup(&destination)?;
+        source.copy_backup(&destination, &mut Default::default())?;
         let mut log = self.history_log.lock();
         log.backup_lsn = log.backup_lsn.max(Some(source.get_lsn()));
         drop(log);

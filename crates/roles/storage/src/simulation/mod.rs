@@ -9,6 +9,7 @@ mod groups;
 mod history;
 mod node;
 mod restore;
+mod reused_names;
 mod store;
 mod tests;
 mod thread_limits;

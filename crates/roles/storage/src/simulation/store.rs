@@ -47,11 +47,16 @@ pub(super) enum Fault {
 pub(super) enum SeededBug {
     UnconditionalManifestWrites,
     InvisiblePins,
+    /// A deletion of a backup's file also hits the copies that were uploaded after it was sent.
+    ReusedBackupNames,
+    /// Each creation of a branch gets the same directory.
+    ReusedBranchDirectory,
 }
 
 enum Write {
     Put(Path, PutPayload, PutOptions),
-    Delete(Path),
+    /// With the [`SharedStore::list_copies`] at the time of the request.
+    Delete(Path, Vec<Path>),
 }
 
 pub(super) struct FaultPlan {
@@ -154,6 +159,19 @@ impl SharedStore {
         true
     }
 
+    /// Under [`SeededBug::ReusedBackupNames`], returns the backups' copies of the same source file.
+    fn list_copies(&self, path: &Path) -> Vec<Path> {
+        let parts = path.as_ref().rsplit_once(".snapshot-");
+        let Some((stem, _)) = parts.filter(|_| self.bug == Some(SeededBug::ReusedBackupNames))
+        else {
+            return Vec::new();
+        };
+        let objects = self.objects.list(None).collect::<Vec<_>>().now_or_never();
+        let objects = objects.expect("the in-memory store never waits");
+        let paths = objects.into_iter().flatten().map(|object| object.location);
+        (paths.filter(|other| other.as_ref().starts_with(stem))).collect()
+    }
+
     fn apply_write(&self, write: Write) -> Result<Option<PutResult>> {
         self.has_changed.store(true, Ordering::SeqCst);
         let operation = async {
@@ -169,7 +187,14 @@ impl SharedStore {
                         .await
                         .map(Some)
                 }
-                Write::Delete(path) => self.objects.delete(&path).await.map(|()| None),
+                Write::Delete(path, earlier_copies) => {
+                    for copy in self.list_copies(&path) {
+                        if !earlier_copies.contains(&copy) {
+                            self.objects.delete(&copy).await?;
+                        }
+                    }
+                    self.objects.delete(&path).await.map(|()| None)
+                }
             }
         };
         operation
@@ -262,7 +287,8 @@ impl ObjectStore for StoreClient {
     ) -> BoxStream<'static, Result<Path>> {
         let client = self.clone();
         let delete_object = move |path: Path| {
-            let result = client.send_write("delete", &path, Write::Delete(path.clone()));
+            let write = Write::Delete(path.clone(), client.store.list_copies(&path));
+            let result = client.send_write("delete", &path, write);
             result.map(|_| path)
         };
         paths.map(move |path| path.and_then(&delete_object)).boxed()

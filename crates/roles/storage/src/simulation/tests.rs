@@ -27,7 +27,7 @@ fn build_random_scenario(seed: u64) -> Scenario {
     }
 }
 
-fn list_seeds(default_count: u64) -> std::ops::Range<u64> {
+pub(super) fn list_seeds(default_count: u64) -> std::ops::Range<u64> {
     let text = std::env::var("LAKESHARED_SIMULATION_SEEDS").unwrap_or(default_count.to_string());
     let (first_seed, end_seed) = text.split_once("..").unwrap_or(("0", &text));
     first_seed.parse().unwrap()..end_seed.parse().unwrap()

@@ -14,7 +14,7 @@ use super::Origin;
 use super::claim::Claim;
 use crate::admin::ConfigFile;
 
-pub(super) const RECORD_NAME: &str = AccessRulesRecord::OBJECT_NAME;
+const RECORD_NAME: &str = AccessRulesRecord::OBJECT_NAME;
 
 #[derive(clap::Args)]
 pub struct AccessRulesArguments {

@@ -10,7 +10,7 @@ use lakeshared_bucket::{
 };
 use lakeshared_config::{ClusterConfig, Member, Placement, Role};
 use lakeshared_lake::map_concurrently;
-use lakeshared_membership::{ClusterRecord, RECORD_NAME};
+use lakeshared_membership::{ClusterRecord, RECORD_NAME, is_backup_bucket};
 
 use crate::config_file::build_shared_settings;
 
@@ -23,10 +23,15 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// Writes an incomplete record, which makes every earlier attempt fail.
-    pub fn acquire(bucket: &Bucket, config: &ClusterConfig) -> anyhow::Result<Claim> {
+    /// Writes an incomplete record, which makes every earlier attempt fail. A branch gets a new
+    /// directory, so it can replace any incomplete or deleted one.
+    pub fn acquire(
+        bucket: &Bucket,
+        config: &ClusterConfig,
+        is_branch: bool,
+    ) -> anyhow::Result<Claim> {
         let nodes = config.nodes.iter().filter(|node| node.role != Role::Store);
-        let record = ClusterRecord {
+        let mut record = ClusterRecord {
             cluster_id: config.cluster_id.clone(),
             shard_map: config.shard_map,
             is_complete: false,
@@ -35,12 +40,24 @@ impl Claim {
             placement: Placement::build_initial(config),
             members: nodes.cloned().map(Member::new).collect(),
             settings: Some(build_shared_settings(config)?),
+            directory: String::new(),
         };
+        if is_branch {
+            record.replace_directory();
+        }
+        (config.object_store.directory).bind_directory(&record.directory)?;
         let previous = ClusterRecord::find(bucket)?;
         match &previous {
+            Some(previous) if is_branch => {
+                ensure!(!previous.value.is_complete, "the branch already exists")
+            }
             Some(previous) => {
                 previous.value.check_cluster_id(config)?;
                 ensure!(!previous.value.is_complete, "the cluster already exists");
+            }
+            None if is_branch => {
+                let base_bucket = bucket.with_prefix(&config.object_store.prefix);
+                ensure!(!is_backup_bucket(&base_bucket)?, "it holds backups")
             }
             None => check_empty(bucket)?,
         }

@@ -52,7 +52,9 @@ pub fn create_cluster(
         Origin::Restore { source, .. } => check_destination(config, source).map(|()| None)?,
         _ => None,
     };
-    let claim = use_bucket(config, |bucket| Claim::acquire(bucket, config))?;
+    let claim = use_bucket(config, |bucket| {
+        Claim::acquire(bucket, config, branch.is_some())
+    })?;
     copy_access_rules(config, origin, &claim)?;
     let bucket = Bucket::connect(&config.object_store)?;
     let (shards, data_directory) = match branch {

@@ -9,10 +9,3 @@ pub use access_rules::{
 };
 pub use claim::check_empty;
 pub use create::{Origin, create_cluster};
-
-/// The records that a restore reads, besides manifests and snapshots.
-pub const RESTORED_RECORD_NAMES: [&str; 3] = [
-    access_rules::RECORD_NAME,
-    lakeshared_log_client::LogRecord::OBJECT_NAME,
-    lakeshared_membership::RECORD_NAME,
-];

@@ -6,18 +6,18 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, anyhow, ensure};
 use humantime::format_rfc3339_micros;
 use lakeshared_bucket::{Bucket, BucketError, Record};
-use lakeshared_config::{ClusterConfig, ObjectStoreConfig};
-use lakeshared_lake::delete_old_backups;
-use lakeshared_membership::load_topology;
-use serde::{Deserialize, Serialize};
+use lakeshared_compute::AccessRulesRecord;
+use lakeshared_config::ClusterConfig;
+use lakeshared_lake::{VerifiedFiles, delete_old_backups};
+use lakeshared_log_client::LogRecord;
+use lakeshared_membership::{BackupRecord, ClusterRecord, RECORD_NAME, load_source_topology};
 
 use super::WorkDirectory;
 use super::restore::TargetOptions;
 use super::snapshot::connect_to_bucket;
 use crate::admin::ConfigFile;
-use crate::cluster::{RESTORED_RECORD_NAMES, check_empty};
+use crate::cluster::check_empty;
 
-const RECORD_NAME: &str = "backup";
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -34,30 +34,17 @@ pub struct BackupArguments {
     work_directory: WorkDirectory,
 }
 
-/// Marks a bucket as the destination of one cluster's backups.
-#[derive(Serialize, Deserialize)]
-struct BackupRecord {
-    cluster_id: String,
-}
-
-impl Record for BackupRecord {}
-
-pub(super) fn is_backup_bucket(bucket: &Bucket) -> Result<bool, BucketError> {
-    Ok(bucket.read_record::<BackupRecord>(RECORD_NAME)?.is_some())
-}
-
 pub(super) fn run_command(arguments: &BackupArguments) -> anyhow::Result<()> {
-    let (config, store) = (
-        arguments.config.load()?,
-        ClusterConfig::load(&arguments.to)?.object_store,
-    );
-    let source = connect_to_bucket(&config)?;
-    let destination = open_destination(&config, &store)
-        .with_context(|| format!("cannot back up to {}", store.format_location()))?;
+    let mut first_endpoints = Some(open_endpoints(arguments)?);
     let work_directory = arguments.work_directory.create()?;
+    let mut verified_files = VerifiedFiles::default();
     loop {
         let start_time = Instant::now();
-        let result = run_backup(&config, &source, &destination, work_directory.path());
+        // The placement, the secrets and the credentials can have changed since the previous backup.
+        let endpoints = (first_endpoints.take()).map_or_else(|| open_endpoints(arguments), Ok);
+        let result = endpoints.and_then(|endpoints| {
+            run_backup(&endpoints, &mut verified_files, work_directory.path())
+        });
         let Some(interval) = arguments.interval else {
             return result;
         };
@@ -69,41 +56,101 @@ pub(super) fn run_command(arguments: &BackupArguments) -> anyhow::Result<()> {
     }
 }
 
-fn open_destination(config: &ClusterConfig, store: &ObjectStoreConfig) -> anyhow::Result<Bucket> {
-    let (bucket, cluster_id) = (Bucket::connect(store)?, config.cluster_id.clone());
+struct Endpoints {
+    config: ClusterConfig,
+    source: Bucket,
+    destination: Bucket,
+}
+
+fn open_endpoints(arguments: &BackupArguments) -> anyhow::Result<Endpoints> {
+    let config = arguments.config.load()?;
+    let store = ClusterConfig::load(&arguments.to)?.object_store;
+    let source = connect_to_bucket(&config)?;
+    let log = LogRecord::read(&source)?;
+    config.bind_log_id(log.log_id)?;
+    // Backups lie directly below the prefix, also if that is the prefix of a branch.
+    let destination = Bucket::connect(&store)?.with_prefix(&store.prefix);
+    claim_destination(&destination, &config, &log)
+        .with_context(|| format!("cannot back up to {}", store.format_location()))?;
+    Ok(Endpoints {
+        config,
+        source,
+        destination,
+    })
+}
+
+/// Fails unless `bucket` is empty or has the backups of the cluster whose log has the record `log`.
+fn claim_destination(
+    bucket: &Bucket,
+    config: &ClusterConfig,
+    log: &LogRecord,
+) -> anyhow::Result<()> {
     bucket.check_access()?;
-    match bucket.read_record::<BackupRecord>(RECORD_NAME)? {
-        Some(record) => ensure!(
-            record.value.cluster_id == cluster_id,
-            "it holds the backups of another cluster, {}",
-            record.value.cluster_id
-        ),
-        None => {
-            check_empty(&bucket)?;
-            bucket.check_conditional_put()?;
-            bucket.create_record(RECORD_NAME, &BackupRecord { cluster_id })?;
-        }
+    let cluster_id = config.cluster_id.clone();
+    let record = read_or_create_record(bucket, BackupRecord::OBJECT_NAME, || {
+        check_empty(bucket)?;
+        bucket.check_conditional_put()?;
+        Ok(BackupRecord { cluster_id })
+    })?;
+    ensure!(
+        record.cluster_id == config.cluster_id,
+        "it holds the backups of another cluster, {}",
+        record.cluster_id
+    );
+    // A cluster that is created again from the same file has the same `cluster_id`.
+    let stored_log = read_or_create_record(bucket, LogRecord::OBJECT_NAME, || Ok(log.clone()))?;
+    ensure!(
+        stored_log.log_id == log.log_id,
+        "it holds the backups of another cluster with the same cluster_id; choose an empty bucket or prefix"
+    );
+    Ok(())
+}
+
+fn read_or_create_record<T: Record>(
+    bucket: &Bucket,
+    name: &str,
+    build_value: impl FnOnce() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    if let Some(record) = bucket.read_record(name)? {
+        return Ok(record.value);
     }
-    Ok(bucket)
+    let result = build_value().and_then(|value| {
+        bucket.create_record(name, &value)?;
+        Ok(value)
+    });
+    // An overlapping backup can have been first.
+    result.or_else(|error| Ok(bucket.read_record(name)?.ok_or(error)?.value))
+}
+
+/// Copies the records that a restore reads, besides snapshots and the log's registry.
+fn copy_records(endpoints: &Endpoints) -> anyhow::Result<()> {
+    let (source, destination) = (&endpoints.source, &endpoints.destination);
+    let mut record = ClusterRecord::read(source, &endpoints.config)?.value;
+    record.directory.clear();
+    destination.overwrite_record(RECORD_NAME, &record, || Ok(true))?;
+    let name = AccessRulesRecord::OBJECT_NAME;
+    let read_rules = || match source.get_object(name) {
+        // A restore reports a record that must exist.
+        Err(BucketError::NotFound { .. }) => Ok(None),
+        result => result.map(Some),
+    };
+    Ok(destination.synchronize_object(name, read_rules)?)
 }
 
 fn run_backup(
-    config: &ClusterConfig,
-    source: &Bucket,
-    destination: &Bucket,
+    endpoints: &Endpoints,
+    verified_files: &mut VerifiedFiles,
     work_directory: &Path,
 ) -> anyhow::Result<()> {
-    // The placement can have changed since the previous backup.
-    load_topology(config)?;
-    for name in RESTORED_RECORD_NAMES {
-        match source.get_object(name) {
-            // A restore reports a record that must exist.
-            Err(BucketError::NotFound { .. }) => {}
-            content => destination.put_object(name, content?)?,
-        }
-    }
+    let (config, destination) = (&endpoints.config, &endpoints.destination);
+    copy_records(endpoints)?;
     let position = TargetOptions::default().open_source(config, work_directory)?;
-    let report = position.copy_backup(destination)?;
+    // The position belongs to the same cluster only if that still exists.
+    load_source_topology(config)?;
+    let report = position.copy_backup(destination, verified_files)?;
+    for problem in &report.repaired_problems {
+        eprintln!("warning: the destination was damaged: {problem}");
+    }
     println!(
         "Backed up LSN {}, with the commits up to {}. Copied {} files with {} bytes.",
         position.get_lsn(),

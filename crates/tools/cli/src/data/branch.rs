@@ -4,13 +4,15 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use lakeshared_bucket::{Bucket, Versioned};
+use anyhow::{Context, anyhow, ensure};
+use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_compute::read_stop_lsn;
-use lakeshared_config::{ClusterConfig, ObjectStoreConfig};
-use lakeshared_lake::{Snapshot, read_snapshots};
+use lakeshared_config::{
+    BRANCH_NAME_PREFIX as NAME_PREFIX, ClusterConfig, DirectoryCell, ObjectStoreConfig,
+};
+use lakeshared_lake::{Snapshot, read_snapshots, seal_snapshots};
 use lakeshared_log_client::LogRecord;
-use lakeshared_membership::{ClusterRecord, RECORD_NAME};
+use lakeshared_membership::{ClusterRecord, RECORD_NAME, load_topology};
 use lakeshared_storage::{HistorySource, InitialShards};
 use lakeshared_types::{ShardMap, Term};
 
@@ -20,10 +22,7 @@ use super::snapshot::{connect_to_bucket, connect_to_cluster_bucket, parse_name, 
 use crate::admin::ConfigFile;
 use crate::cluster::{Origin, create_cluster};
 
-/// Precedes the name in the branch's key prefix, and in the name of its snapshot.
-const NAME_PREFIX: &str = "branches/";
-const DELETED_CLUSTER_ID: &str = "a branch whose deletion has not finished";
-/// Nodes poll the cluster's record each second. An upload after the listing would stay.
+/// Nodes poll the cluster's record each second. An upload after the listing stays until the next deletion.
 const NODE_EXIT_DELAY: Duration = Duration::from_secs(3);
 const MAX_SCRIPT_BYTES: usize = 1 << 19;
 
@@ -86,6 +85,7 @@ pub fn locate_branch(parent: &ClusterConfig, name: &str) -> ObjectStoreConfig {
     );
     ObjectStoreConfig {
         prefix: path.trim_start_matches('/').to_owned(),
+        directory: DirectoryCell::default(),
         ..parent.object_store.clone()
     }
 }
@@ -177,10 +177,12 @@ impl PreparedBranch<'_> {
             snapshot.delete(&Bucket::connect(store)?, self.parent.shard_map, &name)?;
         }
         self.source.create_snapshot(&name, None)?;
+        // If the parent is a branch, its deletion can have removed the sealed list of snapshots.
+        load_topology(self.parent).context("cannot read the parent")?;
         let shards = self.source.build_branch(
             bucket,
             self.shard_map,
-            &store.prefix,
+            &store.get_object_prefix(),
             &self.options.initial_script,
         )?;
         println!(
@@ -229,43 +231,77 @@ pub(super) fn run_command(command: BranchCommand) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The snapshot goes last, so an interrupted deletion stays in the list.
+/// The record stays, so that a node which reads it at any later time exits. The snapshot goes last, so
+/// an interrupted deletion stays in the list.
 fn delete_branch(parent: &ClusterConfig, name: &str, is_forced: bool) -> anyhow::Result<()> {
-    let (parent_bucket, snapshot_name) =
-        (connect_to_bucket(parent)?, format!("{NAME_PREFIX}{name}"));
+    let parent_bucket = connect_to_cluster_bucket(parent)?;
+    let snapshot_name = format!("{NAME_PREFIX}{name}");
+    let store = locate_branch(parent, name);
+    let bucket = Bucket::connect(&store)?;
+    let first_record = ClusterRecord::find(&bucket)?.map(|record| record.value);
+    // It is read before the record is marked, so it is never that of a successor.
     let snapshot = read_snapshots(&parent_bucket)?.remove(&snapshot_name);
-    let snapshot = snapshot.with_context(|| format!("branch {name:?} does not exist"))?;
-    let bucket = Bucket::connect(&locate_branch(parent, name))?;
-    ensure!(
-        !read_snapshots(&bucket)?
-            .keys()
-            .any(|name| name.starts_with(NAME_PREFIX)),
-        "branch {name:?} has branches; delete those first"
-    );
-    if let Some(Versioned {
-        value: mut record,
-        version,
-    }) = ClusterRecord::find(&bucket)?
-    {
-        ensure!(
-            is_forced || !record.is_complete || has_stopped_writer(&bucket)?,
-            "the writer of branch {name:?} runs or has crashed; stop it cleanly, or pass --force"
-        );
-        // No node runs with this record, and no creation takes it over.
-        (record.is_complete, record.cluster_id) = (false, DELETED_CLUSTER_ID.to_owned());
-        (bucket.swap_record(RECORD_NAME, &version, &record))
-            .context("cannot mark the branch as deleted; repeat the command")?;
-        std::thread::sleep(NODE_EXIT_DELAY);
+    let mut has_changed = match &first_record {
+        Some(record) => {
+            store.directory.bind_directory(&record.directory)?;
+            ensure!(
+                snapshot.is_some() || !record.is_complete || !record.directory.is_empty(),
+                "branch {name:?} does not exist"
+            );
+            mark_deleted(&bucket, &store, name, is_forced)?
+        }
+        // An earlier release deleted the record just before the snapshot.
+        None => {
+            let is_absent = ClusterRecord::find(&bucket)?.is_none();
+            ensure!(is_absent, "branch {name:?} was created meanwhile");
+            false
+        }
+    };
+    if first_record.is_some() {
+        has_changed |= bucket.delete_replaced_objects()? > 0;
     }
-    let objects = bucket.list_objects("")?;
-    bucket.delete_objects(&Vec::from_iter(
-        objects
-            .iter()
-            .map(|object| &object.name)
-            .filter(|name| !name.is_empty() && *name != RECORD_NAME),
-    ))?;
-    bucket.delete_object(RECORD_NAME)?;
-    Ok(snapshot.delete(&parent_bucket, parent.shard_map, &snapshot_name)?)
+    match snapshot {
+        Some(snapshot) => snapshot.delete(&parent_bucket, parent.shard_map, &snapshot_name)?,
+        None => ensure!(has_changed, "branch {name:?} does not exist"),
+    }
+    Ok(())
+}
+
+/// Ends the branch whose directory `store` has. Returns false if it was marked already.
+fn mark_deleted(
+    bucket: &Bucket,
+    store: &ObjectStoreConfig,
+    name: &str,
+    is_forced: bool,
+) -> anyhow::Result<bool> {
+    loop {
+        let mut record = ClusterRecord::find(bucket)?.context("its record has disappeared")?;
+        (store.directory.bind_directory(&record.value.directory))
+            .map_err(|_| anyhow!("another command has deleted or created branch {name:?}"))?;
+        if record.value.is_deleted() {
+            return Ok(false);
+        }
+        let is_complete = record.value.is_complete;
+        if is_complete {
+            ensure!(
+                is_forced || has_stopped_writer(bucket)?,
+                "the writer of branch {name:?} runs or has crashed; stop it cleanly, or pass --force"
+            );
+            ensure!(
+                seal_snapshots(bucket)?,
+                "branch {name:?} has branches; delete those first"
+            );
+        }
+        record.value.mark_deleted();
+        match bucket.swap_record(RECORD_NAME, &record.version, &record.value) {
+            Err(BucketError::Conflict { .. }) => continue,
+            result => result.context("cannot mark the branch as deleted; repeat the command")?,
+        };
+        if is_complete {
+            std::thread::sleep(NODE_EXIT_DELAY);
+        }
+        return Ok(true);
+    }
 }
 
 /// Only the bucket can prove it. A firewall or a pause makes a running node fail any request.

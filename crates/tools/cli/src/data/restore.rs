@@ -8,11 +8,10 @@ use humantime::format_rfc3339_micros;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{LakeError, read_snapshots};
-use lakeshared_membership::load_topology;
+use lakeshared_membership::{is_backup_bucket, load_source_topology};
 use lakeshared_storage::{HistorySource, InitialShards, RestoreTarget, restore_cluster};
 use lakeshared_types::Lsn;
 
-use super::backup::is_backup_bucket;
 use super::branch::BranchOptions;
 use super::restore_source::publish_target;
 use super::snapshot::parse_name;
@@ -119,7 +118,7 @@ pub fn check_destination(config: &ClusterConfig, source: &ClusterConfig) -> anyh
         config.writer.superuser_password == source.writer.superuser_password,
         "the restored roles keep their passwords; copy writer.superuser_password from the source's configuration"
     );
-    load_topology(source).context("cannot read the source")
+    load_source_topology(source).context("cannot read the source")
 }
 
 /// Uploads each shard's files, and prints the position.

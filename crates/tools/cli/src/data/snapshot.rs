@@ -2,15 +2,14 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use humantime::format_rfc3339_seconds;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{LakeError, Snapshot, is_valid_snapshot_name, read_snapshots};
-use lakeshared_membership::load_topology;
+use lakeshared_membership::{load_source_topology, load_topology};
 
 use super::WorkDirectory;
-use super::backup::is_backup_bucket;
 use super::restore::TargetOptions;
 use crate::admin::ConfigFile;
 
@@ -59,19 +58,14 @@ fn parse_lifetime(text: &str) -> anyhow::Result<Duration> {
 
 /// Fails unless the bucket has the cluster of `config`, or its backups.
 pub(super) fn connect_to_bucket(config: &ClusterConfig) -> anyhow::Result<Bucket> {
-    load_topology(config)?;
+    load_source_topology(config)?;
     Ok(Bucket::connect(&config.object_store)?)
 }
 
 /// Refuses a bucket of backups, whose next backup would delete a snapshot.
 pub(super) fn connect_to_cluster_bucket(config: &ClusterConfig) -> anyhow::Result<Bucket> {
-    let bucket = connect_to_bucket(config)?;
-    ensure!(
-        !is_backup_bucket(&bucket)?,
-        "{} holds backups; restore one first",
-        config.object_store.format_location()
-    );
-    Ok(bucket)
+    load_topology(config)?;
+    Ok(Bucket::connect(&config.object_store)?)
 }
 
 pub(super) fn print_snapshot(name: &str, snapshot: &Snapshot) {
