@@ -12,7 +12,7 @@ views, compared nothing, and let `FOR ALL TABLES` break updates of keyless table
 | Who copies | The subscription's workers for small tables, and the command for [large ones](#large-tables) | Only workers: they need no running command, but each table gets one |
 | Where the state is | The catalogs. The subscription is created in the schema's transaction, and renamed in the cut-over's last one | A state file can disagree with the servers after a crash |
 | How it connects | The release's `psql` and `pg_dump` | The Rust client reads `sslmode` and other options differently from the libpq in the subscription |
-| How writes stop | The source database becomes read-only, and earlier sessions must end | Terminating sessions would make a mistaken command an outage |
+| How writes stop | The source database becomes read-only, earlier sessions must end, and [its tables are locked](bug-migrate-cut-over-losses.md) | Terminating sessions would make a mistaken command an outage |
 | How DDL is noticed | A hash of the source's schema dump at the start | Dumps of the two servers differ between major versions |
 
 ## Large tables
@@ -33,7 +33,7 @@ Each range commits by itself, which gives three ways to duplicate rows:
 | Cause | Prevention |
 |---|---|
 | The next command, also one with `--no-wait`, copies a partial table again | Before it enables the subscription, it empties each table that is not entered |
-| A killed command's `psql` commits its range after that | A range locks its table, and then checks that its command still holds an advisory lock |
+| A killed command's `psql` commits its range after that | A range checks that its command still holds an advisory lock, and the next command terminates the ranges that have passed that check |
 | `VACUUM FULL` moves rows between two ranges | The snapshot's session locks the tables |
 
 ## Not done

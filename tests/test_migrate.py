@@ -1,6 +1,7 @@
 """`lakeshared migrate` moves a database from a running PostgreSQL server."""
 
 import json
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -11,6 +12,7 @@ from psycopg import sql
 from psycopg.conninfo import make_conninfo
 
 from harness.cluster import get_program, wait_until
+from harness.migration import COUNT_REPLICATION_OBJECTS, run_sql
 from harness.stock import run_stock_server
 
 SCHEMA = r"""
@@ -46,9 +48,9 @@ LARGE_SCHEMA = r"""
 CHANGE = """WITH changed AS (UPDATE loans SET balance = balance + 1
         WHERE id = (SELECT 1 + floor(random() * 19999)::int) RETURNING id)
     INSERT INTO notes SELECT id FROM changed"""
+TERMINATE_LOCK_SESSION = """SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE datname = current_database() AND application_name ~ '^lakeshared_[0-9a-f]{32}$'"""
 COUNT_COMPLETE_TABLES = "SELECT count(*) FROM pg_subscription_rel"
-COUNT_REPLICATION_OBJECTS = """SELECT (SELECT count(*) FROM pg_publication) + count(*)
-    FROM pg_replication_slots WHERE database = current_database()"""
 
 
 @pytest.fixture(scope="module")
@@ -60,12 +62,6 @@ def cluster(start_module_cluster):
 def stock_dsn():
     with run_stock_server() as dsn:
         yield dsn
-
-
-def run_sql(dsn, statement):
-    with psycopg.connect(dsn, autocommit=True) as connection:
-        cursor = connection.execute(statement)
-        return cursor.fetchall() if cursor.description else None
 
 
 def create_source(cluster, stock_dsn, name):
@@ -155,13 +151,20 @@ def test_interrupted_copy_by_ranges_loses_and_duplicates_no_row(cluster, stock_d
             with subprocess.Popen([*command, f"--config={cluster.config_path}"]) as process:
                 try:
                     wait_until(has_partial_copy, "one range of loans waits")
+                    # The command loses its lock, while its range is still open and can commit.
+                    process.send_signal(signal.SIGSTOP)
+                    [(range_id,)] = run_sql(target, "SELECT pid FROM pg_locks WHERE NOT granted")
+                    assert run_sql(target, TERMINATE_LOCK_SESSION) == [(True,)]
+                    resumption = executor.submit(run_migrate, "start", option)
+                    query = f"SELECT 1 FROM pg_stat_activity WHERE pid = {range_id}"
+                    wait_until(
+                        lambda: not run_sql(target, query), "the next command ends the range"
+                    )
+                    blocker.execute("SELECT pg_advisory_unlock(1)")
+                    process.send_signal(signal.SIGCONT)
+                    assert process.wait() != 0
                 finally:
                     process.kill()
-            # The killed command's range commits only after the next one has begun.
-            resumption = executor.submit(run_migrate, "start", option)
-            query = "SELECT 1 FROM pg_locks WHERE NOT granted AND locktype = 'relation'"
-            wait_until(lambda: run_sql(target, query), "the next command waits for the range")
-            blocker.execute("SELECT pg_advisory_unlock(1)")
             resumption.result()
             run_migrate("start")
         finally:

@@ -28,7 +28,7 @@ const CHANNEL_BINDING: ChannelBinding = ChannelBinding::Disable;
 
 /// They override the server's, the database's and the role's defaults, which could otherwise run a
 /// user's code as the superuser, or make a command fail.
-const SESSION_OPTIONS: &str = "\
+pub const SESSION_OPTIONS: &str = "\
     --lakeshared.run_functions_as_owner=on --event_triggers=off --local_preload_libraries= \
     --role=none --lakeshared.as_of= --lakeshared.columnar=off --exit_on_error=off \
     --default_transaction_isolation=read\\ committed --default_transaction_read_only=off \

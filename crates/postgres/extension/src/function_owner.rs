@@ -1,6 +1,7 @@
 //! `lakeshared.run_functions_as_owner`, with which the tools keep users' code from running as the
 //! superuser. Planning any query of a table can call the functions in its indexes, statistics,
-//! constraints and partition keys.
+//! constraints and partition keys. `lakeshared.copy_verbatim` does the same for all expressions that
+//! `COPY FROM` evaluates; patch 0613 lists its other effects.
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -11,6 +12,10 @@ use pgrx::pg_sys::{Datum, FmgrHookEventType, FmgrInfo, FunctionCallInfo, Oid, PG
 use pgrx::prelude::*;
 
 static IS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(false);
+
+unsafe extern "C-unwind" {
+    static mut copy_verbatim: bool;
+}
 
 thread_local! {
     static PREVIOUS_FILTER: Cell<pg_sys::needs_fmgr_hook_type> = const { Cell::new(None) };
@@ -30,6 +35,18 @@ pub(crate) fn install_hooks() {
     );
     // SAFETY: the postmaster has one thread.
     unsafe {
+        pg_sys::DefineCustomBoolVariable(
+            c"lakeshared.copy_verbatim".as_ptr(),
+            c"Stores rows that another server has accepted, as each table's owner.".as_ptr(),
+            std::ptr::null(),
+            &raw mut copy_verbatim,
+            false,
+            pg_sys::GucContext::PGC_SUSET,
+            pg_sys::GUC_NO_SHOW_ALL as c_int,
+            None,
+            None,
+            None,
+        );
         PREVIOUS_FILTER.set(pg_sys::needs_fmgr_hook);
         PREVIOUS_HOOK.set(pg_sys::fmgr_hook);
         pg_sys::needs_fmgr_hook = Some(needs_hook);

@@ -1,54 +1,218 @@
-//! Compares the rows of each table on the two servers.
+//! Compares the data on the two servers.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
 
 use anyhow::ensure;
 use rayon::prelude::*;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Migration;
+use crate::server::{Server, quote_literal};
+use crate::tables::{Table, quote_qualified_name};
 
-/// A dump can change the order of an inheritance child's columns. The largest tables start first.
-const SELECT_TABLES: &str = "
-    SELECT oid::regclass AS name, (SELECT coalesce(string_agg(quote_ident(attname), ', '), '')
-        FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0 AND NOT attisdropped) AS column_list
-    FROM pg_class WHERE relkind = 'r' AND pg_relation_is_publishable(oid) ORDER BY pg_table_size(oid) DESC";
+/// A dump fills the holes of a sparse object with zeros, so they count only for its length.
+const SELECT_LARGE_OBJECT_CHECKSUM: &str = r"
+    SELECT json_build_object('row_count', count(*), 'hash',
+        coalesce(sum(hashtextextended(concat_ws(' ', oid, pg_get_userbyid(lomowner), length, hash), 0)), 0)::text)
+    FROM pg_largeobject_metadata LEFT JOIN (
+        SELECT loid, nullif(max(pageno * (current_setting('block_size')::int8 / 4) + length(data)), 0) AS length,
+            sum(hashtextextended(encode(sha256(rtrim(data, '\x00')), 'hex'), pageno))
+                FILTER (WHERE rtrim(data, '\x00') <> '') AS hash
+        FROM pg_largeobject GROUP BY loid
+    ) contents ON loid = oid";
 
-#[derive(Deserialize)]
-struct Table {
-    name: String,
-    column_list: String,
+#[derive(Deserialize, PartialEq, Serialize)]
+pub(crate) struct Checksum {
+    row_count: u64,
+    hash: String,
+}
+
+#[derive(Deserialize, PartialEq, Serialize)]
+pub(crate) struct SequenceState {
+    /// It is quoted.
+    pub(crate) name: String,
+    pub(crate) last_value: i64,
+    pub(crate) is_called: bool,
+}
+
+impl Server {
+    fn read_sequences(&self, names: &[String]) -> anyhow::Result<Vec<SequenceState>> {
+        let build_query = |name: &String| {
+            format!(
+                "SELECT json_build_object('name', {}, 'last_value', last_value, 'is_called', is_called) FROM {name};\n",
+                quote_literal(name)
+            )
+        };
+        let output = self.run_script(&String::from_iter(names.iter().map(build_query)))?;
+        let states = output.lines().map(serde_json::from_str);
+        Ok(states.collect::<Result<_, _>>()?)
+    }
+
+    fn compute_checksum(&self, table: &Table, encoding: &str) -> anyhow::Result<Checksum> {
+        let server = self.with_options("--TimeZone=UTC");
+        if !table.has_planned_user_code {
+            return server.query_value(&format!(
+                "SELECT json_build_object('row_count', count(*),
+                    'hash', coalesce(sum(hashtextextended(ROW({})::text COLLATE \"C\", 0)), 0)::text) FROM ONLY {}",
+                table.quote_columns(true),
+                table.quote_name()
+            ));
+        }
+        let mut process =
+            server.spawn_script(&table.build_copy_statement("TO STDOUT", encoding))?;
+        let (mut row_count, mut sum) = (0, 0u128);
+        for row in BufReader::new(process.take_output()).split(b'\n') {
+            let hash = blake3::hash(&row?);
+            let prefix = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+            (row_count, sum) = (
+                row_count + 1,
+                sum.wrapping_add(u128::from_le_bytes(*prefix)),
+            );
+        }
+        process.wait_for_exit()?;
+        let hash = sum.to_string();
+        Ok(Checksum { row_count, hash })
+    }
+
+    /// Returns one checksum for each of `tables`, and runs `job_count` queries at once.
+    fn compute_checksums(
+        &self,
+        tables: &[Table],
+        encoding: &str,
+        job_count: usize,
+    ) -> anyhow::Result<Vec<Checksum>> {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(job_count.max(1));
+        // The bridge starts the tables in their order, and so the largest first.
+        let mut checksums: Vec<(usize, Checksum)> = pool.build()?.install(|| {
+            (tables.iter().enumerate().par_bridge())
+                .map(|(index, table)| Ok((index, self.compute_checksum(table, encoding)?)))
+                .collect::<anyhow::Result<_>>()
+        })?;
+        checksums.sort_by_key(|(index, _)| *index);
+        Ok(checksums
+            .into_iter()
+            .map(|(_, checksum)| checksum)
+            .collect())
+    }
+}
+
+/// The checksums of the source's tables by their names, and that of its large objects.
+#[derive(Serialize)]
+pub(crate) struct SourceChecksums {
+    tables: BTreeMap<String, Checksum>,
+    large_objects: Checksum,
+}
+
+impl SourceChecksums {
+    fn new(tables: &[Table], checksums: Vec<Checksum>, large_objects: Checksum) -> SourceChecksums {
+        let tables = tables
+            .iter()
+            .map(Table::quote_name)
+            .zip(checksums)
+            .collect();
+        SourceChecksums {
+            tables,
+            large_objects,
+        }
+    }
+
+    pub(crate) fn compute_digest(&self, sequences: &[SequenceState], schema_hash: &str) -> String {
+        let text = serde_json::to_vec(&(self, sequences, schema_hash));
+        blake3::hash(&text.expect("the values are valid JSON")).to_string()
+    }
 }
 
 impl Migration {
-    /// Each server runs up to about `job_count` queries at once.
-    pub(crate) fn compare_tables(&self, job_count: usize) -> anyhow::Result<()> {
-        let tables: Vec<Table> = self.source.query_rows(SELECT_TABLES)?;
-        let pool = rayon::ThreadPoolBuilder::new()
-            .num_threads(2 * job_count)
-            .build()?;
-        pool.install(|| {
-            tables
-                .iter()
-                .par_bridge()
-                .try_for_each(|table| self.compare_table(table))
-        })
+    pub(crate) fn read_source_sequences(
+        &self,
+        includes_logged: bool,
+    ) -> anyhow::Result<Vec<SequenceState>> {
+        let names: Vec<(String, String)> = self.source.query_value(&format!(
+            "ARRAY(SELECT json_build_array(nspname, relname) FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+                WHERE relkind = 'S' AND (relpersistence = 'u' OR relpersistence = 'p' AND {includes_logged})
+                ORDER BY pg_class.oid)"
+        ))?;
+        let names = names
+            .iter()
+            .map(|(schema_name, name)| quote_qualified_name(schema_name, name));
+        self.source.read_sequences(&Vec::from_iter(names))
     }
 
-    fn compare_table(&self, Table { name, column_list }: &Table) -> anyhow::Result<()> {
-        let query = format!(
-            "SELECT ARRAY[count(*), coalesce(sum(hashtextextended(ROW({column_list})::text COLLATE \"C\", 0)), 0)]::text[]
-            FROM ONLY {name}"
-        );
-        let (expected, actual) = rayon::join(
-            || self.source.query_value(&query),
-            || self.target.query_value(&query),
-        );
-        let (expected, actual): ([String; 2], [String; 2]) = (expected?, actual?);
+    pub(crate) fn compare_sequences(&self) -> anyhow::Result<Vec<SequenceState>> {
+        let expected_states = self.read_source_sequences(true)?;
+        let names = Vec::from_iter(expected_states.iter().map(|state| state.name.clone()));
+        for (expected, actual) in expected_states
+            .iter()
+            .zip(self.target.read_sequences(&names)?)
+        {
+            ensure!(
+                *expected == actual,
+                "the sequence {} has changed during the cut-over",
+                actual.name
+            );
+        }
+        Ok(expected_states)
+    }
+
+    /// Returns the source's checksums.
+    pub(crate) fn compare_tables(
+        &self,
+        tables: &[Table],
+        job_count: usize,
+    ) -> anyhow::Result<Vec<Checksum>> {
+        let compute_checksums =
+            |server: &Server| server.compute_checksums(tables, &self.encoding, job_count);
+        let (expected, actual) = std::thread::scope(|scope| {
+            let thread = scope.spawn(|| compute_checksums(&self.target));
+            (
+                compute_checksums(&self.source),
+                thread.join().expect("no query panics"),
+            )
+        });
+        let (expected_checksums, actual_checksums) = (expected?, actual?);
+        for ((table, expected), actual) in
+            tables.iter().zip(&expected_checksums).zip(actual_checksums)
+        {
+            ensure!(
+                *expected == actual,
+                "the rows of table {} differ: the source has {}, and the cluster has {} with another checksum",
+                table.display_name,
+                expected.row_count,
+                actual.row_count
+            );
+        }
+        Ok(expected_checksums)
+    }
+
+    /// Compares `tables` and the large objects.
+    pub(crate) fn compare_data(
+        &self,
+        tables: &[Table],
+        job_count: usize,
+    ) -> anyhow::Result<SourceChecksums> {
+        let checksums = self.compare_tables(tables, job_count)?;
+        let expected: Checksum = self.source.query_value(SELECT_LARGE_OBJECT_CHECKSUM)?;
+        let actual: Checksum = self.target.query_value(SELECT_LARGE_OBJECT_CHECKSUM)?;
         ensure!(
             expected == actual,
-            "the rows of table {name} differ: the source has {}, and the cluster has {} with another checksum",
-            expected[0],
-            actual[0]
+            "the large objects differ: the source has {}, and the cluster has {} with another checksum",
+            expected.row_count,
+            actual.row_count
         );
-        Ok(())
+        Ok(SourceChecksums::new(tables, checksums, expected))
+    }
+
+    /// Like [`Self::compare_data`], without the cluster.
+    pub(crate) fn compute_source_checksums(
+        &self,
+        tables: &[Table],
+        job_count: usize,
+    ) -> anyhow::Result<SourceChecksums> {
+        let checksums = self
+            .source
+            .compute_checksums(tables, &self.encoding, job_count)?;
+        let large_objects = self.source.query_value(SELECT_LARGE_OBJECT_CHECKSUM)?;
+        Ok(SourceChecksums::new(tables, checksums, large_objects))
     }
 }

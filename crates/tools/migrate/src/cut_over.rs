@@ -1,115 +1,149 @@
-//! Makes the source read-only, and completes the copy.
+//! Makes the source read-only, completes the copy, and compares the two sides last.
+//!
+//! The cut-over commits by renaming the subscription. A failure before that restores the source, and
+//! one after it leaves only the clean-up.
 
 use std::path::Path;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 
-use crate::server::quote_literal;
-use crate::start::hash_schema;
+use crate::attempt::Attempt;
+use crate::definitions::hash_schema;
+use crate::freeze::{SourceLock, build_read_only_statement};
+use crate::subscription::{Completion, Record, Subscription};
+use crate::tables::Table;
+use crate::write_barrier::{WriteBarrier, check_no_clients};
 use crate::{FINISHED_SUFFIX, Migration, Phase};
 
-/// A session that began before the source became read-only can still write.
-const WAIT_FOR_SESSIONS: &str = "DO $$ DECLARE sessions text; BEGIN
-    LOOP
-        PERFORM pg_stat_clear_snapshot();
-        SELECT string_agg(format('%s (%s)', pid, usename), ', ') INTO sessions FROM pg_stat_activity
-        WHERE datname = current_database() AND pid <> pg_backend_pid() AND backend_start <= now()
-            AND backend_type NOT IN ('walsender', 'autovacuum worker');
-        EXIT WHEN sessions IS NULL;
-        IF clock_timestamp() > now() + interval '3 s' THEN
-            RAISE 'stop the application first; these sessions can still write: %', sessions;
-        END IF;
-        PERFORM pg_sleep(0.02);
-    END LOOP;
-    IF EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database()) THEN
-        RAISE 'commit or roll back the prepared transactions first';
-    END IF;
-END$$";
+/// A client that waits for the [`WriteBarrier`] can be ahead of a query in a lock's queue.
+const LOCK_TIMEOUT_OPTION: &str = "--lock_timeout=60s";
 
-/// Each is refreshed after the materialized views that it reads, also through plain views.
-const SELECT_REFRESH_STATEMENTS: &str = "
-    WITH RECURSIVE inputs (view_oid, input_oid, depth) AS (
-        SELECT oid, oid, 0 FROM pg_class WHERE relkind = 'm' AND relispopulated
-        UNION
-        SELECT view_oid, refobjid, depth + 1 FROM inputs JOIN pg_rewrite ON ev_class = input_oid AND ev_type = '1'
-        JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid
-        WHERE refclassid = 'pg_class'::regclass AND refobjid <> input_oid AND depth < 1000
-    )
-    SELECT format('REFRESH MATERIALIZED VIEW %s;', view_oid::regclass) FROM inputs GROUP BY view_oid ORDER BY max(depth)";
-
-/// A dump with `--disable-triggers` ends by enabling all triggers of its tables.
-const SELECT_TRIGGER_STATEMENTS: &str = "
-    SELECT format('ALTER TABLE %s %s TRIGGER %I;', tgrelid::regclass,
-        CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE REPLICA' END, tgname)
-    FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid
-    WHERE relkind = 'r' AND relpersistence = 'u' AND tgenabled <> 'O'";
-
-/// In the syntax of pg_dump's `--filter`.
-const SELECT_REPLICATED_TABLES: &str = r#"
-    SELECT 'exclude table_data ' || string_agg('"' || replace(replace(replace(
-        part, '\', '\\'), E'\n', '\n'), '"', '""') || '"', '.' ORDER BY position)
-    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace,
-        unnest(ARRAY[nspname, relname]) WITH ORDINALITY parts (part, position)
-    WHERE relkind = 'r' AND pg_relation_is_publishable(pg_class.oid) GROUP BY pg_class.oid"#;
+const SELECT_START_TIME: &str = "SELECT extract(epoch FROM backend_start)::text FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
 
 pub struct CutOverOptions<'a> {
-    /// The number of tables that are compared at once. 0 compares none.
+    /// The number of tables that are compared at once. 0 compares no replicated table.
     pub comparison_job_count: usize,
     pub ignores_schema_changes: bool,
-    /// It receives the unlogged tables and large objects.
+    /// It receives the large objects.
     pub work_directory: &'a Path,
 }
 
+/// One run of the command, with the locks of both servers.
+struct CutOver<'a> {
+    attempt: Attempt,
+    source_lock: SourceLock,
+    options: &'a CutOverOptions<'a>,
+    report_step: &'a dyn Fn(&str),
+    /// The cut-over can have committed although its connection failed.
+    has_sent_commit: bool,
+}
+
 impl Migration {
-    /// After a failure the source accepts writes again, and the replication continues.
+    /// After a failure the source accepts writes again, and the replication continues. After a
+    /// success, the cluster has all of the source's commits for as long as the result exists.
     pub fn cut_over(
         &self,
         options: &CutOverOptions<'_>,
         report_step: impl Fn(&str),
-    ) -> anyhow::Result<()> {
-        let status = self.get_status()?;
-        match status.phase {
-            Phase::NotStarted => bail!(
-                "database {:?} has no migration in progress",
-                self.database_name
-            ),
-            Phase::CutOver => {}
-            Phase::Replicating => {
-                status.check_slot()?;
-                self.check_definitions(options)?;
-                self.alter_source_database("SET default_transaction_read_only = on")?;
-                let result = self.complete_database(options, report_step);
-                // The last transaction can have committed although its connection failed.
-                if let Err(error) = result {
-                    match self.get_phase() {
-                        Ok(Phase::CutOver) => {}
-                        Ok(_) => {
-                            self.alter_source_database("RESET default_transaction_read_only")?;
-                            return Err(error);
-                        }
-                        Err(_) => {
-                            return Err(error.context(
-                                "the source stays read-only until cut-over or cancel succeeds",
-                            ));
-                        }
-                    }
-                }
-            }
+    ) -> anyhow::Result<WriteBarrier> {
+        const READ_ONLY_NOTE: &str =
+            "the source can stay read-only until cut-over or cancel succeeds";
+        ensure!(
+            self.has_target_database()?,
+            self.describe_missing_migration()
+        );
+        let mut cut_over = CutOver::begin(self, options, &report_step)?;
+        let subscription = self.find_subscription()?;
+        let Some(subscription) = subscription.filter(|item| item.record.completion.is_none())
+        else {
+            return cut_over.verify_and_clean_up();
+        };
+        let error = match cut_over.complete_database(subscription) {
+            Ok((barrier, completion)) => return cut_over.clean_up(barrier, completion),
+            Err(error) => error,
+        };
+        if !cut_over.has_sent_commit && cut_over.source_lock.unfreeze().is_ok() {
+            return Err(error);
         }
-        self.drop_replication(&(self.name.clone() + FINISHED_SUFFIX))
+        // With new locks, no commit is in progress, of this command or of another one.
+        drop(cut_over);
+        let find_committed_cut_over = || {
+            let mut cut_over = CutOver::begin(self, options, &report_step)?;
+            match self.find_subscription()? {
+                Some(subscription) if subscription.record.completion.is_some() => {
+                    Ok(Some(cut_over))
+                }
+                _ => cut_over.source_lock.unfreeze().map(|()| None),
+            }
+        };
+        match find_committed_cut_over() {
+            Ok(Some(cut_over)) => cut_over.verify_and_clean_up(),
+            Ok(None) => Err(error),
+            Err(_) => Err(error.context(READ_ONLY_NOTE)),
+        }
     }
 
-    fn check_definitions(&self, options: &CutOverOptions<'_>) -> anyhow::Result<()> {
-        let start_hash: Option<String> = self.target.query_value(&format!(
-            "SELECT obj_description(oid, 'pg_subscription') FROM pg_subscription WHERE subname = '{}'",
-            self.name
+    fn describe_missing_migration(&self) -> String {
+        format!(
+            "database {:?} has no migration in progress",
+            self.database_name
+        )
+    }
+
+    fn list_compared_tables(&self, includes_logged: bool) -> anyhow::Result<Vec<Table>> {
+        let mut tables = self.source.list_tables()?;
+        tables.retain(|table| includes_logged || table.is_unlogged);
+        Ok(tables)
+    }
+
+    /// Returns whether the slot has a change that the subscription has not confirmed.
+    fn has_unconfirmed_changes(&self) -> anyhow::Result<bool> {
+        let name = &self.name;
+        if self.read_slot()?.is_none() {
+            return Ok(false);
+        }
+        // The commit flushes the WAL of asynchronous commits.
+        self.source.run_script(&format!(
+            "SELECT pg_logical_emit_message(true, 'lakeshared', '');
+            SELECT pg_terminate_backend(active_pid, 30000) FROM pg_replication_slots WHERE slot_name = '{name}'"
         ))?;
+        self.source.query_value(&format!(
+            "EXISTS (SELECT FROM pg_logical_slot_peek_binary_changes(
+                '{name}', NULL, NULL, 'proto_version', '1', 'publication_names', '{name}')
+            WHERE chr(get_byte(data, 0)) IN ('I', 'U', 'D', 'T'))"
+        ))
+    }
+}
+
+impl<'a> CutOver<'a> {
+    fn begin(
+        migration: &Migration,
+        options: &'a CutOverOptions<'a>,
+        report_step: &'a dyn Fn(&str),
+    ) -> anyhow::Result<CutOver<'a>> {
+        let migration = Migration {
+            source: migration.source.with_options(LOCK_TIMEOUT_OPTION),
+            target: migration.target.with_options(LOCK_TIMEOUT_OPTION),
+            ..migration.clone()
+        };
+        let attempt = Attempt::begin(&migration)?;
+        let source_lock = SourceLock::acquire(&migration)?;
+        Ok(CutOver {
+            attempt,
+            source_lock,
+            options,
+            report_step,
+            has_sent_commit: false,
+        })
+    }
+
+    fn check_definitions(&self, record: &Record) -> anyhow::Result<()> {
+        let migration = &self.attempt.migration;
         ensure!(
-            options.ignores_schema_changes
-                || start_hash == Some(hash_schema(&self.source.run_pg_dump(&["--schema-only"])?)),
-            "the source's schema has changed since the start; make the same changes on the cluster, run `lakeshared migrate start` again, and pass --ignore-schema-changes"
+            self.options.ignores_schema_changes || migration.has_same_definitions(record)?,
+            "the source's schema has changed since the start, or the database's settings or privileges have; make the same changes on the cluster, run `lakeshared migrate start` again, and pass --ignore-schema-changes"
         );
-        match self.get_status()?.pending_tables.first() {
+        match migration.get_status()?.pending_tables.first() {
             Some(name) => {
                 bail!("table {name} is not copied yet; `lakeshared migrate start` waits for it")
             }
@@ -117,77 +151,167 @@ impl Migration {
         }
     }
 
+    /// Returns once the cluster has the source's last change of a replicated table.
+    fn stop_writes(&mut self, record: &Record) -> anyhow::Result<WriteBarrier> {
+        let migration = &self.attempt.migration;
+        // A refusal for any of these reasons does not disturb the application.
+        migration.get_status()?.check_slot()?;
+        self.check_definitions(record)?;
+        self.attempt.configure_subscription()?;
+        migration.wait_for_replication()?;
+        check_no_clients(&mut self.source_lock.session)?;
+
+        self.source_lock.freeze()?;
+        check_no_clients(&mut self.source_lock.session)?;
+        let barrier = WriteBarrier::acquire(migration)?;
+        self.check_definitions(record)?;
+        (self.report_step)("The source is read-only. Waiting for its last commits");
+        migration.wait_for_replication()?;
+        Ok(barrier)
+    }
+
+    /// An earlier release renamed the subscription before it had copied all large objects. The copy
+    /// is repeated only if the application has not yet changed the cluster's tables.
+    fn resume_legacy_cut_over(&mut self) -> anyhow::Result<WriteBarrier> {
+        let migration = &self.attempt.migration;
+        self.source_lock.mark_moved(None)?;
+        let barrier = WriteBarrier::acquire(migration)?;
+        let mut tables = migration.source.list_tables()?;
+        tables.retain(|table| !table.is_unlogged);
+        (migration.compare_tables(&tables, self.options.comparison_job_count)).context(
+            "cannot verify the cut-over that an earlier release has begun; `lakeshared migrate cancel` drops its subscription",
+        )?;
+        Ok(barrier)
+    }
+
     fn complete_database(
-        &self,
-        options: &CutOverOptions<'_>,
-        report_step: impl Fn(&str),
-    ) -> anyhow::Result<()> {
-        self.source.run_script(WAIT_FOR_SESSIONS)?;
-        self.check_definitions(options)?;
-        report_step("The source is read-only. Waiting for its last commits");
-        self.wait_for_replication()?;
-        if options.comparison_job_count > 0 {
-            report_step("Comparing the tables");
-            self.compare_tables(options.comparison_job_count)?;
-        }
-        report_step(
+        &mut self,
+        subscription: Subscription,
+    ) -> anyhow::Result<(WriteBarrier, Completion)> {
+        let mut barrier = match subscription.get_phase() {
+            Phase::CutOver => self.resume_legacy_cut_over()?,
+            _ => self.stop_writes(&subscription.record)?,
+        };
+        let (attempt, migration) = (&self.attempt, &self.attempt.migration);
+        let job_count = self.options.comparison_job_count;
+        let tables = migration.list_compared_tables(job_count > 0)?;
+        (self.report_step)(
             "Copying sequences, unlogged tables and large objects, and refreshing materialized views",
         );
-        self.copy_unreplicated_data(options.work_directory)
+        attempt.copy_unlogged_tables(&tables)?;
+        attempt.copy_large_objects(self.options.work_directory)?;
+        barrier.lock_large_objects()?;
+        attempt.copy_sequences(true)?;
+        attempt.refresh_materialized_views()?;
+
+        (self.report_step)("Comparing the tables");
+        let checksums = migration.compare_data(&tables, job_count)?;
+        let schema_hash = hash_schema(&migration.dump_schema()?);
+        barrier.check_no_clients()?;
+        // No lock stops `nextval`, so the sequences come last.
+        let sequences = migration.compare_sequences()?;
+        let completion = Completion {
+            target_database_oid: subscription.database_oid,
+            writer_start_time: migration.target.query_value(SELECT_START_TIME)?,
+            has_compared_logged_tables: job_count > 0,
+            source_digest: Some(checksums.compute_digest(&sequences, &schema_hash)),
+        };
+        self.commit_completion(subscription, &completion)?;
+        Ok((barrier, completion))
     }
 
-    fn wait_for_replication(&self) -> anyhow::Result<()> {
-        let error_count = self.get_status()?.error_count;
-        // Its commit flushes the WAL, including that of asynchronous commits.
-        let lsn: String = self
-            .source
-            .query_value("pg_logical_emit_message(true, 'lakeshared', '')")?;
-        let condition = format!(
-            "EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{}' AND confirmed_flush_lsn >= {})",
-            self.name,
-            quote_literal(&lsn)
-        );
-        while !self.source.query_value::<bool>(&condition)? {
-            self.get_status()?.check_progress(error_count)?;
+    fn commit_completion(
+        &mut self,
+        subscription: Subscription,
+        completion: &Completion,
+    ) -> anyhow::Result<()> {
+        let (migration, name) = (&self.attempt.migration, &subscription.name);
+        let record = Record {
+            completion: Some(completion.clone()),
+            ..subscription.record.clone()
+        };
+        let comment_statement = record.build_comment_statement(name);
+        let mut script = format!("BEGIN; ALTER SUBSCRIPTION {name} DISABLE; {comment_statement};");
+        if subscription.get_phase() == Phase::Replicating {
+            script += &format!("ALTER SUBSCRIPTION {name} RENAME TO {name}{FINISHED_SUFFIX};");
         }
-        Ok(())
+        let read_only = self.source_lock.read_state()?.get_original_read_only();
+        if record.has_copied_read_only && read_only != Some(true) {
+            script += &build_read_only_statement(&migration.database_name, read_only);
+        }
+        self.has_sent_commit = true;
+        self.attempt.run_script(&(script + "COMMIT"))
     }
 
-    fn copy_unreplicated_data(&self, work_directory: &Path) -> anyhow::Result<()> {
-        let [filter_path, data_path] =
-            ["filter", "data.sql"].map(|name| work_directory.join(name).display().to_string());
-        std::fs::write(
-            &filter_path,
-            self.source
-                .query_strings(SELECT_REPLICATED_TABLES)?
-                .join("\n"),
-        )?;
-        (self.source).run_pg_dump(&[
-            "--data-only",
-            "--disable-triggers",
-            "--filter",
-            &filter_path,
-            "--file",
-            &data_path,
-        ])?;
-        let script = format!(
-            "BEGIN;
-            ALTER SUBSCRIPTION {name} DISABLE;
-            ALTER SUBSCRIPTION {name} RENAME TO {name}{FINISHED_SUFFIX};
-            \\include {}
-            SET row_security = on;
-            {}
-            {}
-            COMMIT",
-            quote_literal(&data_path.replace('\\', "\\\\")),
-            self.target
-                .query_strings(SELECT_TRIGGER_STATEMENTS)?
-                .concat(),
-            self.source
-                .query_strings(SELECT_REFRESH_STATEMENTS)?
-                .concat(),
-            name = self.name
+    /// The cut-over has committed, but its [`WriteBarrier`] has ended since. The application can
+    /// already use the cluster, so the source is compared with its own digest.
+    fn verify_and_clean_up(mut self) -> anyhow::Result<WriteBarrier> {
+        let migration = &self.attempt.migration;
+        let database_oid: u32 = (migration.target)
+            .query_value("SELECT oid::int8 FROM pg_database WHERE datname = current_database()")?;
+        let completion = self.source_lock.find_completion()?;
+        let mut completion = (completion.filter(|item| item.target_database_oid == database_oid))
+            .or(migration
+                .find_subscription()?
+                .and_then(|item| item.record.completion))
+            .with_context(|| migration.describe_missing_migration())?;
+        self.source_lock.mark_moved(Some(completion.clone()))?;
+        (self.report_step)("Checking that the source has not changed since the cut-over");
+        let mut barrier = WriteBarrier::acquire(migration)?;
+        barrier.lock_large_objects()?;
+        let tables = migration.list_compared_tables(completion.has_compared_logged_tables)?;
+        let checksums =
+            migration.compute_source_checksums(&tables, self.options.comparison_job_count)?;
+        let schema_hash = hash_schema(&migration.dump_schema()?);
+        let has_row_changes =
+            !completion.has_compared_logged_tables && migration.has_unconfirmed_changes()?;
+        let digest =
+            checksums.compute_digest(&migration.read_source_sequences(true)?, &schema_hash);
+        (completion.source_digest).take_if(|expected| has_row_changes || *expected != digest);
+        let start_time: String = migration.target.query_value(SELECT_START_TIME)?;
+        if completion.source_digest.is_some() && start_time != completion.writer_start_time {
+            self.verify_unlogged_tables()?;
+            completion.writer_start_time = start_time;
+        }
+        self.clean_up(barrier, completion)
+    }
+
+    /// A crash of the writer empties them. While the subscription exists, no command has told the
+    /// operator to start the application, so they are copied again.
+    fn verify_unlogged_tables(&self) -> anyhow::Result<()> {
+        let (attempt, migration) = (&self.attempt, &self.attempt.migration);
+        let tables = migration.list_compared_tables(false)?;
+        if migration.get_phase()? == Phase::CutOver {
+            attempt.copy_unlogged_tables(&tables)?;
+            attempt.copy_sequences(false)?;
+        }
+        let result = migration.compare_tables(&tables, self.options.comparison_job_count);
+        result
+            .map(drop)
+            .context("the cut-over has committed, but the writer has restarted since")
+    }
+
+    fn clean_up(
+        mut self,
+        mut barrier: WriteBarrier,
+        completion: Completion,
+    ) -> anyhow::Result<WriteBarrier> {
+        let is_source_unchanged = completion.source_digest.is_some();
+        let mut drop_replication = || {
+            self.source_lock.mark_moved(Some(completion.clone()))?;
+            barrier.terminate_waiting_clients()?;
+            if let Some(subscription) = self.attempt.migration.find_subscription()? {
+                self.attempt
+                    .drop_replication(&subscription, &mut self.source_lock)?;
+            }
+            barrier.terminate_waiting_clients()
+        };
+        drop_replication()
+            .context("the cut-over has committed, but its clean-up has failed; run it again")?;
+        ensure!(
+            is_source_unchanged,
+            "a client has changed the source after the cut-over, and the cluster lacks those changes"
         );
-        self.target.run_script(&script).map(drop)
+        Ok(barrier)
     }
 }

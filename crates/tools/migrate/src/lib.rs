@@ -3,68 +3,127 @@
 //! All state is in the catalogs of the two servers, and each step checks it first. So any command
 //! can be interrupted and run again, also on another machine.
 
+mod attempt;
 mod check;
 mod comparison;
+mod connection_string;
 mod cut_over;
+mod definitions;
+mod final_copy;
+mod freeze;
+mod process;
 mod range_copy;
 mod server;
 mod session;
 mod start;
 mod status;
+mod subscription;
+mod tables;
+mod waits;
+mod write_barrier;
 
 use lakeshared_config::ClusterConfig;
 
+use crate::attempt::Attempt;
 pub use crate::cut_over::CutOverOptions;
+use crate::freeze::SourceLock;
 use crate::server::{Server, quote_literal};
 pub use crate::status::{Phase, Status};
+pub use crate::write_barrier::WriteBarrier;
 
-/// The cut-over adds it to the subscription's name, in the transaction that completes the database.
+/// The cut-over adds it to the subscription's name, once the database is complete and compared.
 const FINISHED_SUFFIX: &str = "_finished";
 
+#[derive(Clone)]
 pub struct Migration {
     source: Server,
+    /// How the subscription reaches the source.
+    subscription_dsn: String,
     /// The cluster's database with the source's name. `start` creates it.
     target: Server,
-    /// The cluster's database `postgres`.
+    /// A database of the cluster that exists.
     cluster: Server,
     database_name: String,
-    /// Of the publication, the replication slot and the subscription. It needs no quoting.
+    /// The source's, in which rows are copied without a conversion.
+    encoding: String,
+    source_system_id: i64,
+    cluster_system_id: i64,
+    /// It differs between clusters, also between a branch and its parent. It needs no quoting.
+    id: String,
+    /// Of the publication, the replication slot, the subscription and its owner. It is `id`, unless
+    /// an earlier release has started the migration.
     name: String,
+}
+
+fn derive_name(text: &str) -> String {
+    format!(
+        "lakeshared_{}",
+        &blake3::hash(text.as_bytes()).to_hex()[..16]
+    )
 }
 
 impl Migration {
     pub fn connect(config: &ClusterConfig, source_dsn: &str) -> anyhow::Result<Migration> {
-        const SELECT_SYSTEM_ID: &str = "SELECT system_identifier FROM pg_control_system()";
+        const SELECT_IDENTITY: &str =
+            "SELECT json_build_array(system_identifier, current_database(),
+            current_setting('server_encoding')) FROM pg_control_system()";
         anyhow::ensure!(
             !source_dsn.trim().is_empty(),
             "the source's connection string is empty"
         );
-        let (source, cluster) = (
-            Server::for_source(source_dsn),
-            Server::for_writer(config, "postgres"),
-        );
-        let database_name: String = source.query_value("current_database()")?;
-        let system_id: i64 = cluster.query_value(SELECT_SYSTEM_ID)?;
-        let hash = blake3::hash(format!("{system_id} {database_name}").as_bytes());
-        Ok(Migration {
-            name: format!("lakeshared_{}", &hash.to_hex()[..16]),
-            target: Server::for_writer(config, &database_name),
+        let source = Server::connect_to_source(source_dsn)?;
+        let cluster = Server::connect_to_writer(config)?;
+        let (source_system_id, database_name, encoding): (i64, String, String) =
+            source.query_value(SELECT_IDENTITY)?;
+        let (cluster_system_id, _, _): (i64, String, String) =
+            cluster.query_value(SELECT_IDENTITY)?;
+        let legacy_name = derive_name(&format!("{cluster_system_id} {database_name}"));
+        let id = derive_name(&format!("{legacy_name} {}", config.cluster_id));
+        let mut migration = Migration {
+            target: cluster.with_parameter("dbname", &database_name),
+            subscription_dsn: source.build_dsn(),
             source,
             cluster,
             database_name,
-        })
+            encoding,
+            source_system_id,
+            cluster_system_id,
+            id,
+            name: legacy_name,
+        };
+        if migration.get_phase()? == Phase::NotStarted {
+            migration.name = migration.id.clone();
+        }
+        migration.check_source_identity()?;
+        Ok(migration)
     }
 
-    /// Ends the replication, and lets the source accept writes. The cluster keeps its partial copy.
-    pub fn cancel(&self) -> anyhow::Result<()> {
+    /// Ends the replication, and undoes what an interrupted cut-over did to the source. The cluster
+    /// keeps its partial copy. Returns whether the source is read-only for another reason.
+    pub fn cancel(&self) -> anyhow::Result<bool> {
+        let attempt = self.has_target_database()?.then(|| Attempt::begin(self));
+        let attempt = attempt.transpose()?;
+        let mut source_lock = SourceLock::acquire(self)?;
+        let subscription = self.find_subscription()?;
         anyhow::ensure!(
-            self.get_phase()? != Phase::CutOver,
+            (subscription.as_ref()).is_none_or(|item| item.record.completion.is_none()),
             "the database is already cut over; run `lakeshared migrate cut-over` again to clean up"
         );
-        if self.has_slot()? {
-            self.alter_source_database("RESET default_transaction_read_only")?;
+        match attempt.as_ref().zip(subscription) {
+            // The source's objects belong to the cluster of which this one is a copy.
+            Some((attempt, subscription)) if !subscription.has_slot_name => {
+                attempt.drop_subscription(&subscription)?;
+            }
+            Some((attempt, subscription)) => {
+                source_lock.unfreeze()?;
+                attempt.drop_replication(&subscription, &mut source_lock)?;
+            }
+            None => {
+                source_lock.unfreeze()?;
+                self.drop_source_objects(None, &mut source_lock)?;
+            }
         }
-        self.drop_replication(&self.name)
+        Ok(self.read_source_state()?.is_read_only())
     }
 
     fn has_target_database(&self) -> anyhow::Result<bool> {
@@ -72,45 +131,5 @@ impl Migration {
         (self.cluster).query_value(&format!(
             "EXISTS (SELECT FROM pg_database WHERE datname = {name})"
         ))
-    }
-
-    fn has_subscription(&self, name: &str) -> anyhow::Result<bool> {
-        (self.cluster).query_value(&format!(
-            "EXISTS (SELECT FROM pg_subscription WHERE subname = '{name}')"
-        ))
-    }
-
-    fn has_slot(&self) -> anyhow::Result<bool> {
-        let name = &self.name;
-        (self.source).query_value(&format!(
-            "EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{name}')"
-        ))
-    }
-
-    fn alter_source_database(&self, action: &str) -> anyhow::Result<()> {
-        let script =
-            format!("SELECT format('ALTER DATABASE %I {action}', current_database()) \\gexec");
-        self.source.run_script(&script).map(drop)
-    }
-
-    /// The subscription goes last, because it records that the other objects can still exist.
-    fn drop_replication(&self, subscription_name: &str) -> anyhow::Result<()> {
-        let (name, has_subscription) = (&self.name, self.has_subscription(subscription_name)?);
-        if has_subscription {
-            self.target
-                .run_script(&format!("ALTER SUBSCRIPTION {subscription_name} DISABLE"))?;
-        }
-        self.source
-            .run_script(&format!("DROP PUBLICATION IF EXISTS {name}"))?;
-        if has_subscription {
-            if !self.has_slot()? {
-                self.target.run_script(&format!(
-                    "ALTER SUBSCRIPTION {subscription_name} SET (slot_name = NONE)"
-                ))?;
-            }
-            self.target
-                .run_script(&format!("DROP SUBSCRIPTION {subscription_name}"))?;
-        }
-        Ok(())
     }
 }

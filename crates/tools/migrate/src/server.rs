@@ -2,29 +2,54 @@
 //! the same here as in the subscription, because both use libpq.
 
 use std::io::{Seek, Write};
-use std::process::{Command, Output, Stdio};
+use std::process::{ChildStdout, Command};
+use std::time::Instant;
 
-use anyhow::{Context, ensure};
 use lakeshared_config::ClusterConfig;
-use lakeshared_sql_client::{build_writer_dsn, quote_dsn_value};
+use lakeshared_net::{ANY_DATABASE_SUFFIX, TOOL_APPLICATION_NAME, derive_tool_password};
+use lakeshared_sql_client::{SESSION_OPTIONS, build_writer_dsn};
 use serde::de::DeserializeOwned;
 
-/// They override the defaults of the role and the database, and fix the text form of values.
-pub(crate) const SESSION_SETTINGS: &str = "
-    SET search_path = pg_catalog, pg_temp; SET standard_conforming_strings = on;
-    SET client_encoding = UTF8; SET client_min_messages = error; SET row_security = off;
-    SET default_transaction_read_only = off; SET default_transaction_isolation = 'read committed';
-    SET statement_timeout = 0; SET lock_timeout = 0; SET synchronous_commit = on;
-    SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC; SET lc_monetary = 'C';
-    SET extra_float_digits = 3; SET bytea_output = hex; SET quote_all_identifiers = off;
-    SET idle_in_transaction_session_timeout = 0;
-    DO $$ BEGIN PERFORM set_config(name, '0', false) FROM unnest('{idle_session_timeout,transaction_timeout}'::text[]) name
-        WHERE current_setting(name, true) <> '0'; END $$;\n";
+use crate::connection_string::{append_options, set_parameter};
+use crate::process::{Process, create_command};
 
+/// Of this tool's sessions on the source.
+pub(crate) const SOURCE_APPLICATION_NAME: &str = "lakeshared-migrate";
+
+/// Options override the defaults of the server, the database and the role, already for the login.
+/// The keepalives release the locks of a command whose host is lost.
+const COMMON_OPTIONS: &str = "\
+    --search_path=pg_catalog,pg_temp --client_min_messages=error --row_security=off \
+    --synchronous_commit=on --quote_all_identifiers=off --constraint_exclusion=off \
+    --tcp_keepalives_idle=30 --tcp_keepalives_interval=10 --tcp_keepalives_count=6";
+/// The part of [`SESSION_OPTIONS`] that each version of PostgreSQL accepts from each role.
+const SOURCE_OPTIONS: &str = "\
+    --role=none --local_preload_libraries= --standard_conforming_strings=on \
+    --default_transaction_isolation=read\\ committed --default_transaction_read_only=off \
+    --statement_timeout=0 --lock_timeout=0 --idle_in_transaction_session_timeout=0";
+/// With them, one server parses each value that the other prints, and gets the same value.
+pub(crate) const FORMAT_SETTINGS: [(&str, &str); 6] = [
+    ("IntervalStyle", "postgres"),
+    ("lc_monetary", "C"),
+    ("extra_float_digits", "3"),
+    ("bytea_output", "hex"),
+    ("array_nulls", "on"),
+    ("xmloption", "content"),
+];
+/// A session that stores the source's rows needs them.
+pub(crate) const VERBATIM_OPTIONS: &str =
+    "--session_replication_role=replica --lakeshared.copy_verbatim=on";
+
+#[derive(Clone)]
 pub(crate) struct Server {
     /// For error messages.
     pub(crate) label: &'static str,
-    pub(crate) dsn: String,
+    dsn: String,
+    application_name: String,
+    options: String,
+    has_fixed_formats: bool,
+    /// Each session of `psql` runs it first. It prints nothing.
+    pub(crate) prologue: String,
     /// It is passed in the environment, which other users cannot read.
     password: Option<String>,
 }
@@ -33,67 +58,111 @@ pub(crate) fn quote_literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-pub(crate) fn create_command(program: &str) -> anyhow::Result<Command> {
-    Ok(Command::new(
-        std::env::current_exe()?.with_file_name(program),
-    ))
-}
-
-/// Returns the standard output.
-pub(crate) fn run_command(command: &mut Command) -> anyhow::Result<String> {
-    let output =
-        (command.output()).with_context(|| format!("cannot run {:?}", command.get_program()))?;
-    check_output(output)
-}
-
-fn check_output(output: Output) -> anyhow::Result<String> {
-    let messages = String::from_utf8_lossy(&output.stderr);
-    ensure!(
-        output.status.success(),
-        "{} ({})",
-        messages.trim(),
-        output.status
-    );
-    Ok(String::from_utf8(output.stdout)?)
+pub(crate) fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 impl Server {
-    pub(crate) fn for_source(dsn: &str) -> Server {
+    fn new(label: &'static str, dsn: String, application_name: String, options: &str) -> Server {
         Server {
-            label: "the source",
-            dsn: dsn.to_owned(),
+            label,
+            dsn,
+            application_name,
+            options: format!("{options} {COMMON_OPTIONS}"),
+            has_fixed_formats: true,
+            prologue: "SET client_encoding = UTF8;\n".to_owned(),
             password: None,
         }
     }
 
-    pub(crate) fn for_writer(config: &ClusterConfig, database_name: &str) -> Server {
+    pub(crate) fn connect_to_source(dsn: &str) -> anyhow::Result<Server> {
+        let name = SOURCE_APPLICATION_NAME.to_owned();
+        let server = Server::new("the source", dsn.to_owned(), name, SOURCE_OPTIONS);
+        let options = server.query_strings(
+            "SELECT format('--%s=%s', name, value) FROM pg_settings JOIN (VALUES
+                ('idle_session_timeout', '0'), ('transaction_timeout', '0'),
+                ('event_triggers', 'off'), ('session_replication_role', 'replica')
+            ) options (name, value) USING (name)
+            WHERE context = 'user' OR current_setting('is_superuser')::bool ORDER BY name",
+        )?;
+        Ok(server.with_options(&options.join(" ")))
+    }
+
+    /// Returns a database that the writer selects.
+    pub(crate) fn connect_to_writer(config: &ClusterConfig) -> anyhow::Result<Server> {
         let mut config = config.clone();
-        let password = config.writer.superuser_password.take();
-        Server {
-            label: "the writer",
-            dsn: format!(
-                "{} dbname={}",
-                build_writer_dsn(&config),
-                quote_dsn_value(database_name)
-            ),
-            password: password.map(|password| password.0),
+        config.writer.superuser_password = None;
+        let name = format!("{TOOL_APPLICATION_NAME}{ANY_DATABASE_SUFFIX}");
+        let server = Server::new(
+            "the writer",
+            build_writer_dsn(&config),
+            name,
+            SESSION_OPTIONS,
+        );
+        let mut server = server.with_options("--client_connection_check_interval=1s");
+        let mut result = Ok(String::new());
+        for secret in config.list_secrets() {
+            server.password = Some(derive_tool_password(secret));
+            result = server.query_value("current_database()");
+            if result.is_ok() {
+                break;
+            }
         }
+        // With the suffix, the writer would also select the database of a script's `\connect`.
+        server.application_name = TOOL_APPLICATION_NAME.to_owned();
+        Ok(server.with_parameter("dbname", &result?))
+    }
+
+    pub(crate) fn with_parameter(&self, name: &str, value: &str) -> Server {
+        Server {
+            dsn: set_parameter(&self.dsn, name, value),
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn with_options(&self, options: &str) -> Server {
+        Server {
+            options: format!("{} {options}", self.options),
+            ..self.clone()
+        }
+    }
+
+    /// Its sessions print and parse values as the application's do.
+    pub(crate) fn with_default_formats(&self) -> Server {
+        Server {
+            has_fixed_formats: false,
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn build_dsn(&self) -> String {
+        let mut options = self.options.clone();
+        if self.has_fixed_formats {
+            options += " --DateStyle=ISO";
+            options.extend(FORMAT_SETTINGS.map(|(name, value)| format!(" --{name}={value}")));
+        }
+        append_options(&self.dsn, &options)
     }
 
     fn create_client_command(&self, program: &str) -> anyhow::Result<Command> {
         let mut command = create_command(program)?;
-        command.args(["--no-password", "--dbname", &self.dsn]);
-        command.envs(
-            self.password
-                .iter()
-                .map(|password| ("PGPASSWORD", password)),
+        let dsn = set_parameter(
+            &self.build_dsn(),
+            "application_name",
+            &self.application_name,
         );
+        command.args(["--dbname", &dsn]);
+        // libpq would send it after the options.
+        command.env_remove("PGDATESTYLE");
+        command.env("PGCONNECT_TIMEOUT", "30");
+        command.envs(self.password.iter().map(|text| ("PGPASSWORD", text)));
         Ok(command)
     }
 
     pub(crate) fn create_psql_command(&self) -> anyhow::Result<Command> {
         let mut command = self.create_client_command("psql")?;
         command.args([
+            "--no-password",
             "--no-psqlrc",
             "--quiet",
             "--tuples-only",
@@ -103,37 +172,56 @@ impl Server {
         Ok(command)
     }
 
-    /// Stops at the first error. Returns the rows of all statements, one on each line.
-    pub(crate) fn run_script(&self, script: &str) -> anyhow::Result<String> {
-        let mut file = tempfile::tempfile()?;
-        write!(file, "{SESSION_SETTINGS}{script}")?;
-        file.rewind()?;
-        run_command(self.create_psql_command()?.stdin(file))
-            .with_context(|| format!("on {}", self.label))
+    /// Returns `false` if no server answers, or only one that has started after `start_time`: a
+    /// standby has then replaced a writer that is paused.
+    pub(crate) fn is_responsive_since(&self, start_time: Instant) -> bool {
+        const NO_RESPONSE_STATUS: i32 = 2;
+        const SELECT_UPTIME: &str = "SELECT extract(epoch FROM now() - pg_postmaster_start_time())";
+        let ping_status = (self.create_client_command("pg_isready"))
+            .and_then(|mut command| Ok(command.args(["--quiet", "--timeout=15"]).status()?));
+        if ping_status.is_ok_and(|status| status.code() == Some(NO_RESPONSE_STATUS)) {
+            return false;
+        }
+        let elapsed_seconds = start_time.elapsed().as_secs_f64();
+        let uptime_seconds = self.create_psql_command().and_then(|mut command| {
+            let output = command.args(["--command", SELECT_UPTIME]).output()?;
+            Ok(String::from_utf8(output.stdout)?.trim().parse::<f64>()?)
+        });
+        !uptime_seconds.is_ok_and(|seconds| seconds < elapsed_seconds)
     }
 
-    /// Passes the output of `script` to the `COPY FROM STDIN` in `target_script`. After an error,
-    /// `target` can have committed a part of it.
+    /// Stops at the first error. The output has the rows of all statements, one on each line.
+    pub(crate) fn spawn_script(&self, script: &str) -> anyhow::Result<Process> {
+        let mut file = tempfile::tempfile()?;
+        write!(file, "{}{script}", self.prologue)?;
+        file.rewind()?;
+        let mut command = self.create_psql_command()?;
+        command.stdin(file);
+        Process::spawn(self, command)
+    }
+
+    pub(crate) fn run_script(&self, script: &str) -> anyhow::Result<String> {
+        self.spawn_script(script)?.collect_output()
+    }
+
+    /// Passes the output of `script` to `target_statement`, which is a `COPY FROM STDIN`. After an
+    /// error, `target` can have committed a part of it.
     pub(crate) fn pipe_rows(
         &self,
         script: &str,
         target: &Server,
-        target_script: &str,
+        target_statement: &str,
     ) -> anyhow::Result<()> {
-        let create_command = |server: &Server, script| {
-            let mut command = server.create_psql_command()?;
-            command.args(["--command", SESSION_SETTINGS, "--command", script]);
-            anyhow::Ok(command)
-        };
-        let mut sender = (create_command(self, script)?.stdout(Stdio::piped()))
-            .stderr(Stdio::piped())
-            .spawn()?;
-        let rows = sender.stdout.take().expect("the output is piped");
-        let target_result = create_command(target, target_script)
-            .and_then(|mut command| run_command(command.stdin(rows)));
-        let result = check_output(sender.wait_with_output()?);
-        target_result.with_context(|| format!("on {}", target.label))?;
-        (result.map(drop)).with_context(|| format!("on {}", self.label))
+        let mut sender = self.spawn_script(script)?;
+        target.load_rows(target_statement, sender.take_output())?;
+        sender.wait_for_exit()
+    }
+
+    fn load_rows(&self, statement: &str, rows: ChildStdout) -> anyhow::Result<()> {
+        let mut command = self.with_options(VERBATIM_OPTIONS).create_psql_command()?;
+        command.args(["--command", &self.prologue, "--command", statement]);
+        command.stdin(rows);
+        Process::spawn(self, command)?.collect_output().map(drop)
     }
 
     pub(crate) fn query_rows<T: DeserializeOwned>(&self, query: &str) -> anyhow::Result<Vec<T>> {
@@ -153,11 +241,14 @@ impl Server {
     pub(crate) fn run_pg_dump(&self, arguments: &[&str]) -> anyhow::Result<String> {
         let mut command = self.create_client_command("pg_dump")?;
         command.args([
+            "--no-password",
             "--encoding=UTF8",
+            "--lock-wait-timeout=60s",
             "--no-publications",
             "--no-subscriptions",
             "--no-tablespaces",
         ]);
-        run_command(command.args(arguments)).with_context(|| format!("on {}", self.label))
+        command.args(arguments);
+        Process::spawn(self, command)?.collect_output()
     }
 }

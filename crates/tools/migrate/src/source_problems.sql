@@ -22,3 +22,21 @@ WHERE relkind = 'r' AND pg_relation_is_publishable(oid) AND relreplident <> 'f' 
         AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident))
 UNION ALL
 SELECT 'the source has a schema named lakeshared; rename it' FROM pg_namespace WHERE nspname = 'lakeshared'
+UNION ALL
+SELECT DISTINCT format('the key of table %s has a generated column, which is not replicated;'
+    ' use a replica identity without one', indrelid::regclass)
+FROM pg_index JOIN pg_class ON oid = indrelid
+    JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1])
+WHERE relkind = 'r' AND pg_relation_is_publishable(oid) AND attgenerated <> '' AND indimmediate
+    AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
+UNION ALL
+SELECT format('the event trigger %I would fire for the migration''s own commands; run ALTER EVENT TRIGGER %1$I ENABLE', evtname)
+FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') AND current_setting('event_triggers', true) IS NULL
+UNION ALL
+-- Parsing an array of the domain in the schema's dump evaluates its constraints, as the superuser.
+SELECT DISTINCT format('a constraint of the domain %s calls %I, which would run as a superuser;'
+    ' call it from a function of the domain''s owner', contypid::regtype, proname)
+FROM pg_constraint JOIN pg_type ON pg_type.oid = contypid,
+    regexp_matches(conbin::text, ':(?:op)?funcid (\d+)', 'g') function_oids, pg_proc
+WHERE pg_proc.oid = function_oids[1]::oid AND (provolatile = 'v' AND proname <> 'clock_timestamp' OR proname LIKE '%\_to\_xml%')
+    AND NOT (SELECT rolsuper FROM pg_roles WHERE oid = typowner) AND (SELECT rolsuper FROM pg_roles WHERE oid = proowner)

@@ -1,9 +1,12 @@
 //! The progress of a migration.
 
+use std::collections::BTreeMap;
+
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
-use crate::{FINISHED_SUFFIX, Migration};
+use crate::Migration;
+use crate::tables::Table;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -30,109 +33,96 @@ pub struct Status {
     /// Since the writer's start. It logs each error, and tries again.
     pub error_count: u64,
     pub is_enabled: bool,
+    /// Whether a new slot would skip changes that the cluster needs.
     #[serde(skip)]
-    has_subscribed_tables: bool,
+    needs_existing_slot: bool,
 }
 
 #[derive(Deserialize)]
-struct TableState {
-    name: String,
-    byte_count: u64,
-    /// `None` if the table is not subscribed yet.
-    is_ready: Option<bool>,
+pub(crate) struct Slot {
+    pub(crate) lag_bytes: u64,
+    /// The LSNs are byte positions.
+    pub(crate) confirmed_lsn: u64,
+    pub(crate) sent_lsn: Option<u64>,
+    pub(crate) is_active: bool,
 }
 
-/// A restart of either server causes a few errors.
-const MAX_NEW_ERROR_COUNT: u64 = 3;
+/// A table of the cluster, and its `srsubstate` if it is subscribed.
+pub(crate) type TargetTable = (Table, Option<char>);
+
+pub(crate) const LOST_SLOT_MESSAGE: &str = "the source has lost the replication slot; run `lakeshared migrate cancel`, drop the cluster's database and start again";
 
 impl Status {
-    /// Fails if a wait that began at `start_error_count` errors cannot be expected to end.
-    pub fn check_progress(&self, start_error_count: u64) -> anyhow::Result<()> {
-        self.check_phase()?;
-        ensure!(
-            self.error_count <= start_error_count + MAX_NEW_ERROR_COUNT,
-            "the replication keeps failing; the writer's log has the errors, and it retries by itself"
-        );
-        ensure!(
-            self.is_enabled,
-            "the subscription is disabled; run `lakeshared migrate start`"
-        );
-        self.check_slot()
-    }
-
-    pub(crate) fn check_phase(&self) -> anyhow::Result<()> {
-        ensure!(
-            self.phase == Phase::Replicating,
-            "another command has ended the migration"
-        );
-        Ok(())
-    }
-
     pub fn check_slot(&self) -> anyhow::Result<()> {
         ensure!(
-            self.lag_bytes.is_some() || !self.has_subscribed_tables,
-            "the source has lost the replication slot; run `lakeshared migrate cancel`, drop the cluster's database and start again"
+            self.lag_bytes.is_some() || !self.needs_existing_slot,
+            LOST_SLOT_MESSAGE
         );
         Ok(())
     }
 }
 
 impl Migration {
-    pub(crate) fn get_phase(&self) -> anyhow::Result<Phase> {
-        if self.has_subscription(&self.name)? {
-            return Ok(Phase::Replicating);
-        }
-        Ok(
-            match self.has_subscription(&(self.name.clone() + FINISHED_SUFFIX))? {
-                true => Phase::CutOver,
-                false => Phase::NotStarted,
-            },
-        )
+    /// Returns `None` unless the slot is usable, for which it needs its WAL and the publication.
+    pub(crate) fn read_slot(&self) -> anyhow::Result<Option<Slot>> {
+        let mut slots = self.source.query_rows(&format!(
+            "SELECT greatest(pg_current_wal_lsn() - confirmed_flush_lsn, 0) AS lag_bytes,
+                confirmed_flush_lsn - '0/0' AS confirmed_lsn, sent_lsn - '0/0' AS sent_lsn, active AS is_active
+            FROM pg_replication_slots JOIN pg_publication ON pubname = slot_name
+                LEFT JOIN pg_stat_replication ON pid = active_pid
+            WHERE slot_name = '{}' AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL",
+            self.name
+        ))?;
+        Ok(slots.pop())
+    }
+
+    /// The keys are the quoted names.
+    pub(crate) fn list_target_tables(&self) -> anyhow::Result<BTreeMap<String, TargetTable>> {
+        let states: BTreeMap<u32, char> = self.target.query_value(&format!(
+            "SELECT coalesce(json_object_agg(srrelid, srsubstate), '{{}}')
+            FROM pg_subscription_rel JOIN pg_subscription ON oid = srsubid WHERE subname = '{}'",
+            self.name
+        ))?;
+        let tables = self.target.list_tables()?.into_iter().map(|table| {
+            let state = states.get(&table.oid).copied();
+            (table.quote_name(), (table, state))
+        });
+        Ok(tables.collect())
     }
 
     pub fn get_status(&self) -> anyhow::Result<Status> {
-        let name = &self.name;
+        let Some(subscription) = self.find_subscription()? else {
+            return Ok(Status::default());
+        };
         let mut status = Status {
-            phase: self.get_phase()?,
+            phase: subscription.get_phase(),
             ..Status::default()
         };
         if status.phase != Phase::Replicating {
             return Ok(status);
         }
-        let mut copies: Vec<TableState> = self.target.query_rows(&format!(
-            "SELECT pg_class.oid::regclass AS name, coalesce(pg_table_size(pg_class.oid), 0) AS byte_count,
-                srsubstate = 'r' AS is_ready
-            FROM pg_class LEFT JOIN (pg_subscription_rel JOIN pg_subscription ON oid = srsubid AND subname = '{name}')
-                ON srrelid = pg_class.oid
-            WHERE relkind = 'r' AND pg_relation_is_publishable(pg_class.oid) OR srrelid IS NOT NULL"
-        ))?;
-        copies.sort_by(|left, right| left.name.cmp(&right.name));
-        status.has_subscribed_tables = copies.iter().any(|copy| copy.is_ready.is_some());
-        for table in self.source.query_rows::<TableState>(
-            "SELECT oid::regclass AS name, coalesce(pg_table_size(oid), 0) AS byte_count, true AS is_ready
-            FROM pg_class WHERE relkind = 'r' AND pg_relation_is_publishable(oid)",
-        )? {
-            let index = copies.binary_search_by(|copy| copy.name.cmp(&table.name));
+        let copies = self.list_target_tables()?;
+        status.needs_existing_slot =
+            !subscription.has_slot_name || copies.values().any(|(_, state)| state.is_some());
+        for table in self.source.list_tables()? {
+            if table.is_unlogged {
+                continue;
+            }
             status.table_count += 1;
             status.total_bytes += table.byte_count;
-            match index.ok().map(|index| &copies[index]) {
-                Some(copy) if copy.is_ready == Some(true) => status.copied_bytes += table.byte_count,
+            match copies.get(&table.quote_name()) {
+                Some((_, Some('r'))) => status.copied_bytes += table.byte_count,
                 copy => {
-                    status.copied_bytes += copy.map_or(0, |copy| copy.byte_count.min(table.byte_count));
-                    status.pending_tables.push(table.name);
+                    status.copied_bytes +=
+                        copy.map_or(0, |(copy, _)| copy.byte_count.min(table.byte_count));
+                    status.pending_tables.push(table.display_name);
                 }
             }
         }
-        status.lag_bytes = self.source.query_value(&format!(
-            "SELECT greatest(pg_current_wal_lsn() - confirmed_flush_lsn, 0)
-            FROM pg_replication_slots WHERE slot_name = '{name}' AND wal_status <> 'lost'"
-        ))?;
-        status.is_enabled = self.target.query_value(&format!(
-            "SELECT subenabled FROM pg_subscription WHERE subname = '{name}'"
-        ))?;
-        status.error_count = self.target.query_value(&format!(
-            "SELECT apply_error_count + sync_error_count FROM pg_stat_subscription_stats WHERE subname = '{name}'"
-        ))?;
+        let slot = self.read_slot()?.filter(|_| subscription.has_slot_name);
+        status.lag_bytes = slot.map(|slot| slot.lag_bytes);
+        (status.is_enabled, status.error_count) =
+            (subscription.is_enabled, subscription.error_count);
         Ok(status)
     }
 }

@@ -1,7 +1,5 @@
 //! `lakeshared migrate`.
 
-use std::time::Duration;
-
 use anyhow::ensure;
 use indicatif::HumanBytes;
 use lakeshared_migrate::{CutOverOptions, Migration, Phase, Status};
@@ -9,8 +7,6 @@ use lakeshared_migrate::{CutOverOptions, Migration, Phase, Status};
 use super::WorkDirectory;
 use crate::admin::ConfigFile;
 use crate::progress::Progress;
-
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Servers {
@@ -55,11 +51,11 @@ pub enum MigrateCommand {
         #[arg(long)]
         json: bool,
     },
-    /// After the application has stopped: make the source read-only, compare and complete the copy.
+    /// After the application has stopped: make the source read-only, complete the copy and compare it.
     CutOver {
         #[command(flatten)]
         servers: Servers,
-        /// How many tables are compared at once. 0 skips the comparison.
+        /// How many tables are compared at once. 0 skips the replicated tables.
         #[arg(long, value_name = "COUNT", default_value_t = 8)]
         comparison_jobs: u8,
         /// Proceed although the source's schema has changed since the start.
@@ -116,29 +112,27 @@ pub fn run_command(command: MigrateCommand) -> anyhow::Result<()> {
                 ignores_schema_changes: ignore_schema_changes,
                 work_directory: work_directory.path(),
             };
-            servers
-                .connect()?
-                .cut_over(&options, |step| eprintln!("{step}"))?;
+            let barrier = (servers.connect()?).cut_over(&options, |step| eprintln!("{step}"))?;
+            // The source then confirms no write before this process has exited.
+            std::mem::forget(barrier);
             println!("The database is moved. Connect the application to the cluster.");
         }
         MigrateCommand::Cancel(servers) => {
-            servers.connect()?.cancel()?;
+            let is_source_read_only = servers.connect()?.cancel()?;
             println!("The replication has ended. The cluster keeps its partial copy.");
+            if is_source_read_only {
+                println!(
+                    "The source stays read-only. Unless it has been moved, reset the database's default_transaction_read_only."
+                );
+            }
         }
     }
     Ok(())
 }
 
 fn wait_for_copy(migration: &Migration) -> anyhow::Result<Status> {
-    let (progress, mut status) = (Progress::new("Copying"), migration.get_status()?);
-    let start_error_count = status.error_count;
-    while !status.pending_tables.is_empty() {
-        progress.report_bytes(status.copied_bytes, status.total_bytes);
-        std::thread::sleep(POLL_INTERVAL);
-        status = migration.get_status()?;
-        status.check_progress(start_error_count)?;
-    }
-    Ok(status)
+    let progress = Progress::new("Copying");
+    migration.wait_for_copy(|status| progress.report_bytes(status.copied_bytes, status.total_bytes))
 }
 
 fn print_status(status: &Status) {

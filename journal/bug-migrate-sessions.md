@@ -1,0 +1,25 @@
+# `migrate` ran users' code as the superuser, and changed values
+
+**Found by.** Independent testers (models) of `migrate`.
+
+**Symptom.** A `CHECK` constraint made its table's owner a superuser during the copy. Event triggers fired for the command's own statements. `money` of 12.34 became
+1234.00, materialized views held totals for UTC, a constraint from PostgreSQL 14 on a column named `system_user` changed its meaning, and a role lost its `ADMIN OPTION`.
+
+**Cause.** The tool's settings applied only to `psql`, only after the login, and lacked those of `sql-client`. `pg_dump` and the subscription had none.
+
+**Fix.**
+
+| Session | Protection |
+|---|---|
+| Every one, on both servers | Its settings are startup options. On the writer, it has the tools' login and options |
+| The subscription's workers | They take their settings from a role of their own, which override the database's |
+| `COPY FROM` | With `lakeshared.copy_verbatim` (patch 0613) it runs as the table's owner. `run_functions_as_owner` does not cover a built-in function in a constraint, and an expression can undo `SET ROLE` |
+| Queries on the source | Planning calls the functions in indexes and statistics, and a stock server has no hook for that. Such a table is read only by `COPY`, which has no plan |
+| The refresh of materialized views | It has the source's time zone and formats |
+
+All identifiers are quoted, and grants keep their grantors. `check` lists a domain whose constraint would call a volatile function of a superuser while the schema is
+loaded, and `money` with another number of decimal places.
+
+**Cost.** A large table with a user's function in an index is copied by one worker, and compared on the command's host. The writer must be upgraded before the command.
+
+**Test.** `tests/test_migrate_schemas.py`. The keywords of PostgreSQL 14 were checked with the tester's script, because the tests have no such server.

@@ -1,0 +1,184 @@
+"""`migrate` keeps values and privileges, whatever the source's settings and schema are."""
+
+import psycopg
+import pytest
+from psycopg.conninfo import make_conninfo
+
+from harness.migration import COUNT_REPLICATION_OBJECTS, Migration, run_sql
+from harness.stock import run_stock_server
+
+# A table of this size is copied by ranges.
+LARGE_ROWS = "SELECT id, repeat('x', 1000) FROM generate_series(1, 20000) id"
+OWNER_SCHEMA = f"""
+    CREATE ROLE tenant; CREATE SCHEMA tenant AUTHORIZATION tenant; SET ROLE tenant;
+    SET search_path = tenant;
+    CREATE FUNCTION check_user() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+        ASSERT current_user = 'tenant', 'the function runs as ' || current_user;
+        RETURN 1;
+    END $$;
+    CREATE TABLE checked (id int PRIMARY KEY CHECK (check_user() = 1), body text,
+        CHECK (current_user = 'tenant'));
+    CREATE TABLE indexed (id int PRIMARY KEY, body text);
+    CREATE INDEX ON indexed ((id + check_user()));
+    CREATE UNLOGGED TABLE staging (LIKE checked INCLUDING ALL);
+    CREATE STATISTICS sums ON (id + check_user()) FROM staging;
+    INSERT INTO checked {LARGE_ROWS}; INSERT INTO indexed {LARGE_ROWS};
+    INSERT INTO staging VALUES (1)"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster("--readers=0", "--set=wal_retrieve_retry_interval=200ms")
+
+
+@pytest.fixture(scope="module")
+def stock_dsn():
+    with run_stock_server("lc_monetary=es_AR.utf8", "timezone=America/New_York") as dsn:
+        yield dsn
+
+
+def test_expressions_of_a_table_run_as_its_owner(cluster, stock_dsn):
+    migration = Migration(cluster, stock_dsn, "owner_code", OWNER_SCHEMA)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    migration.check_equal_rows("SELECT count(*) FROM tenant.checked")
+    assert cluster.query("SELECT rolname FROM pg_roles WHERE rolname ~ '^lakeshared_'") == []
+
+
+def test_values_do_not_depend_on_settings(cluster, stock_dsn):
+    schema = """
+        CREATE TABLE fees (id int PRIMARY KEY, amount money DEFAULT 0.5::numeric, tags text[],
+            note xml, created_at timestamptz);
+        INSERT INTO fees VALUES (1, 1234.56::numeric, '{a,NULL}', 'text', '2026-12-31 21:00');
+        CREATE UNLOGGED TABLE staging AS TABLE fees;
+        CREATE MATERIALIZED VIEW days AS SELECT created_at::date, amount::text FROM fees;
+        ALTER DATABASE settings SET array_nulls = off;
+        ALTER DATABASE settings SET xmloption = document;
+        ALTER DATABASE settings SET default_transaction_read_only = on"""
+    migration = Migration(cluster, stock_dsn, "settings", schema)
+    migration.run_command("start")
+    run_sql(migration.source, "BEGIN READ WRITE; UPDATE fees SET amount = 12.34::numeric; COMMIT")
+    migration.run_command("cut-over", "--comparison-jobs=0")
+    migration.target = make_conninfo(migration.target, target_session_attrs="any")
+    query = "SELECT amount::numeric, tags[2], note::text, created_at FROM"
+    migration.check_equal_rows(f"{query} fees", f"{query} staging")
+    assert run_sql(migration.target, "SELECT days::text FROM days") == [('(2026-12-31,"$ 12,34")',)]
+
+
+def test_triggers_policies_and_unvalidated_constraints_do_not_affect_the_copy(cluster, stock_dsn):
+    schema = """
+        CREATE ROLE app; CREATE DOMAIN quantity int;
+        CREATE TABLE items (id int, amount quantity, payload json);
+        CREATE TABLE log (id serial PRIMARY KEY);
+        INSERT INTO items VALUES (-1, -1, '{}'), (-1, -1, '{ }');
+        ALTER DOMAIN quantity ADD CHECK (VALUE > 0) NOT VALID;
+        ALTER TABLE items OWNER TO app, REPLICA IDENTITY FULL, ADD CHECK (id > 0) NOT VALID,
+            ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE UNLOGGED TABLE staging (id int REFERENCES log);
+        CREATE FUNCTION log_row() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO public.log DEFAULT VALUES; RETURN NULL; END';
+        CREATE TRIGGER audit AFTER INSERT OR DELETE ON items
+            FOR EACH ROW EXECUTE FUNCTION log_row();
+        ALTER TABLE items ENABLE ALWAYS TRIGGER audit;
+        CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO public.log DEFAULT VALUES; END';
+        CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION log_ddl()"""
+    migration = Migration(cluster, stock_dsn, "verbatim", schema)
+    migration.run_command("start")
+    run_sql(migration.source, "TRUNCATE log CASCADE; DELETE FROM items WHERE payload::text = '{ }'")
+    migration.run_command("cut-over")
+    migration.check_equal_rows("SELECT items::text FROM items", "TABLE log")
+    with pytest.raises(psycopg.errors.CheckViolation):
+        run_sql(migration.target, "INSERT INTO items VALUES (-1, 1)")
+
+
+def test_roles_keep_the_grants_of_each_grantor(cluster, stock_dsn):
+    schema = """CREATE ROLE dba CREATEROLE; SET ROLE dba;
+        CREATE ROLE "system_user"; CREATE ROLE deputy;
+        GRANT "system_user" TO dba; GRANT "system_user" TO deputy WITH ADMIN OPTION"""
+    migration = Migration(cluster, stock_dsn, "grants", schema)
+    migration.run_command("start")
+    migration.check_equal_rows(
+        """SELECT member::regrole::text, grantor::regrole::text,
+            admin_option, inherit_option, set_option
+        FROM pg_auth_members WHERE roleid = '"system_user"'::regrole ORDER BY 1, 2"""
+    )
+    migration.run_command("cancel")
+
+
+def test_statement_timeout_does_not_apply_to_the_workers(cluster, stock_dsn):
+    schema = """CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1);
+        ALTER DATABASE timeouts SET statement_timeout = '1ms'"""
+    migration = Migration(cluster, stock_dsn, "timeouts", schema)
+    migration.source = make_conninfo(migration.source, options="-c work_mem=5MB")
+    migration.run_command("start")
+    [(dsn,)] = cluster.query("SELECT subconninfo FROM pg_subscription")
+    query = "SELECT current_setting('statement_timeout'), current_setting('work_mem')"
+    assert run_sql(dsn, query) == [("0", "5MB")]
+    migration.run_command("cancel")
+
+
+def test_check_lists_what_cannot_be_replicated(cluster, stock_dsn):
+    schema = """
+        CREATE ROLE designer; CREATE TABLE codes (id int PRIMARY KEY);
+        CREATE FUNCTION clean(name text) RETURNS text LANGUAGE sql AS 'SELECT lower(name)';
+        CREATE FUNCTION is_clean(name text) RETURNS bool LANGUAGE sql
+            AS 'SELECT clean(name) = name';
+        CREATE FUNCTION is_name(name text) RETURNS bool LANGUAGE sql
+            AS 'SELECT public.is_clean(name) /* clean(name) */ FROM public.codes';
+        CREATE FUNCTION count_codes() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM Codes';
+        CREATE FUNCTION unused() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM codes';
+        CREATE VIEW totals AS SELECT count_codes(); CREATE MATERIALIZED VIEW report AS TABLE totals
+            WITH NO DATA;
+        ALTER FUNCTION count_codes SET search_path = public; REFRESH MATERIALIZED VIEW report;
+        ALTER FUNCTION count_codes RESET search_path;
+        CREATE TABLE items (name text CHECK (is_name(name)), amount int,
+            cents int GENERATED ALWAYS AS (amount * 100) STORED PRIMARY KEY);
+        CREATE DOMAIN file text CHECK (pg_read_file(VALUE) <> '');
+        ALTER DOMAIN file OWNER TO designer"""
+    with pytest.raises(RuntimeError) as error:
+        Migration(cluster, stock_dsn, "obstacles", schema).run_command("check")
+    message = str(error.value)
+    for expected_text in [
+        "public.is_clean(text) uses clean without",
+        "public.count_codes() uses codes without",
+        "table public.items has a generated column",
+        "domain public.file calls pg_read_file",
+    ]:
+        assert expected_text in message
+    assert "is_name" not in message
+    assert "unused" not in message
+
+
+def test_check_lists_other_units_of_money(cluster):
+    with run_stock_server("lc_monetary=ja_JP.utf8") as dsn:
+        migration = Migration(cluster, dsn, "yen", "CREATE TABLE fees (amount money PRIMARY KEY)")
+        with pytest.raises(RuntimeError, match="money has 0 decimal places"):
+            migration.run_command("check")
+
+
+def test_other_server_with_the_same_database_name_is_refused(cluster, stock_dsn):
+    schema = "CREATE TABLE loans (id int PRIMARY KEY)"
+    migration = Migration(cluster, stock_dsn, "namesake", schema)
+    migration.run_command("start")
+    with run_stock_server() as other_dsn:
+        other_migration = Migration(cluster, other_dsn, "namesake", schema)
+        for command in ["check", "start", "cut-over", "cancel"]:
+            with pytest.raises(RuntimeError, match="from another server"):
+                other_migration.run_command(command)
+    migration.run_command("cancel")
+    assert run_sql(migration.source, COUNT_REPLICATION_OBJECTS) == [(0,)]
+
+
+def test_commands_use_the_tool_login_and_count_the_workers(start_cluster, stock_dsn):
+    cluster = start_cluster("--readers=0", "--set=max_logical_replication_workers=2")
+    schema = "CREATE TABLE loans (id int PRIMARY KEY)"
+    first, second = (Migration(cluster, stock_dsn, name, schema) for name in ["first", "second"])
+    with cluster.connect("template1") as connection:
+        connection.execute("DROP DATABASE postgres WITH (FORCE)")
+        connection.execute("ALTER ROLE postgres PASSWORD 'rotated'")
+    first.run_command("start")
+    with pytest.raises(RuntimeError, match="max_logical_replication_workers"):
+        second.run_command("check")
+    first.run_command("cut-over")
+    second.run_command("check")
