@@ -26,6 +26,8 @@ struct TableChanges {
     row_count: usize,
     /// A block can be listed several times.
     blocks: Vec<BlockNumber>,
+    /// The newest snapshot of a statement that made a change.
+    snapshot_lsn: u64,
 }
 
 thread_local! {
@@ -37,6 +39,8 @@ unsafe extern "C" {
     static mut heap_change_hook: Option<unsafe extern "C" fn(pg_sys::Relation, BlockNumber)>;
     // It cannot raise an error, and runs for each changed row.
     safe fn GetTopFullTransactionIdIfAny() -> pg_sys::FullTransactionId;
+    safe fn ActiveSnapshotSet() -> bool;
+    fn GetActiveSnapshot() -> *mut SnapshotData;
 }
 
 pub fn install_change_hook() {
@@ -60,6 +64,13 @@ unsafe extern "C" fn record_change(relation: pg_sys::Relation, block: BlockNumbe
         }
         let changes = tables.entry(relation_oid).or_default();
         changes.row_count = changes.row_count.saturating_add(1);
+        changes.snapshot_lsn = match ActiveSnapshotSet() {
+            // SAFETY: There is an active snapshot.
+            true => changes
+                .snapshot_lsn
+                .max(unsafe { (*GetActiveSnapshot()).lsn }),
+            false => u64::MAX,
+        };
         if changes.blocks.len() == MAX_RECORDED_BLOCK_COUNT {
             changes.row_count = usize::MAX;
         } else if !changes
@@ -93,12 +104,32 @@ pub fn count_changed_rows(relation_oid: Oid) -> usize {
     inspect_changes(relation_oid, |changes| changes.row_count).unwrap_or(0)
 }
 
+/// Returns whether the transaction may have changed the table after it took `snapshot`.
+pub fn may_have_later_changes(relation_oid: Oid, snapshot: Pointer<SnapshotData>) -> bool {
+    inspect_changes(relation_oid, |changes| {
+        changes.snapshot_lsn >= snapshot.read().lsn
+    }) == Some(true)
+}
+
+/// Returns the blocks of `relation` that the transaction has changed, or `None` if they are too many.
+pub fn list_changed_blocks(relation: &PgRelation) -> Option<Vec<BlockNumber>> {
+    let list_blocks = |changes: &mut TableChanges| {
+        changes.blocks.sort_unstable();
+        changes.blocks.dedup();
+        (changes.row_count != usize::MAX).then(|| changes.blocks.clone())
+    };
+    match has_new_storage(relation) {
+        true => Some(Vec::from_iter(0..count_blocks(relation))),
+        false => inspect_changes(relation.oid(), list_blocks).unwrap_or(Some(Vec::new())),
+    }
+}
+
 /// Returns whether the transaction has created, truncated or rewritten `relation`.
 pub fn has_new_storage(relation: &PgRelation) -> bool {
     relation.rd_createSubid != 0 || relation.rd_firstRelfilelocatorSubid != 0
 }
 
-fn count_blocks(relation: &PgRelation) -> BlockNumber {
+pub fn count_blocks(relation: &PgRelation) -> BlockNumber {
     // SAFETY: The relation is open, and has storage.
     unsafe {
         pg_sys::RelationGetNumberOfBlocksInFork(relation.as_ptr(), pg_sys::ForkNumber::MAIN_FORKNUM)
@@ -199,23 +230,14 @@ impl OwnWrites {
         relation_oid: Oid,
         columns: &[ScanColumn],
     ) -> Result<ChangedRows, Unsupported> {
-        let list_blocks = |changes: &mut TableChanges| {
-            changes.blocks.sort_unstable();
-            changes.blocks.dedup();
-            (changes.row_count != usize::MAX).then(|| changes.blocks.clone())
-        };
         let build_size_error = || Unsupported::new("more than 128 MiB of the transaction's writes");
         let mut rows = ChangedRows::default();
         let relation = open_locked_relation(relation_oid);
-        let blocks = match has_new_storage(&relation) {
-            true => Some(Some(Vec::from_iter(0..count_blocks(&relation)))),
-            false => inspect_changes(relation_oid, list_blocks),
-        };
-        let Some((blocks, snapshot)) = blocks.zip(self.snapshot) else {
+        let Some(snapshot) = self.snapshot else {
             return Ok(rows);
         };
         let mut page_memory = PgMemoryContexts::new("changed page");
-        for block in blocks.ok_or_else(build_size_error)? {
+        for block in list_changed_blocks(&relation).ok_or_else(build_size_error)? {
             pgrx::check_for_interrupts!();
             // SAFETY: The transaction's lock prevents a truncation, unless a rollback has released it. The
             // pin keeps each tuple in its position.
@@ -256,7 +278,7 @@ impl OwnWrites {
 ///
 /// # Safety
 /// `buffer` must be a pinned page of `relation`.
-unsafe fn list_changed_tuples(
+pub unsafe fn list_changed_tuples(
     relation: &PgRelation,
     buffer: pg_sys::Buffer,
     snapshot: Pointer<SnapshotData>,

@@ -15,6 +15,7 @@ use std::ptr::{self, NonNull};
 
 use pgrx::pg_sys::{self, AttrNumber, Oid, SnapshotData, TransactionId};
 
+use super::duplicate_keys::may_see_duplicate_key;
 use crate::fragment::Fragment;
 use crate::nodes::{Pointer, get_relation_name};
 use crate::source::{Input, TableSource, UniqueIndex, list_column_types};
@@ -71,6 +72,12 @@ pub fn check_catalog_facts(
                 check_committed_index(table.relation_oid, index)?;
             }
             check_unique_index(table.relation_oid, index, Some(snapshot))?;
+        }
+        if needs_check && !table.unique_indexes.is_empty() {
+            for &leaf_oid in &table.leaf_oids {
+                let is_unique = !may_see_duplicate_key(leaf_oid, snapshot);
+                check_fact(is_unique, leaf_oid, "got a second row with one key")?;
+            }
         }
     }
     Ok(())

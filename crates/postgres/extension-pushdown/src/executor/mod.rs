@@ -4,6 +4,7 @@ mod activity;
 mod catalog;
 mod constants;
 mod deparse;
+mod duplicate_keys;
 mod explain;
 mod hidden_rows;
 mod join_guards;

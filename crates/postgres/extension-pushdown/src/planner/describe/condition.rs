@@ -88,6 +88,13 @@ pub fn get_clause(condition: Pointer<RestrictInfo>) -> Expr {
     unsafe { Expr::new(condition.read().clause) }
 }
 
+/// Returns whether a comparison with `other` converts `operand` in the session's time zone. A skipped
+/// local time becomes a later one, so that conversion is neither injective nor monotonic.
+pub fn is_converted_by_time_zone(operand: Expr, other: Expr) -> bool {
+    other.get_base_type() == pg_sys::TIMESTAMPTZOID
+        && operand.get_base_type() != pg_sys::TIMESTAMPTZOID
+}
+
 /// Returns PostgreSQL's estimate, which it has cached for a join condition.
 pub fn get_selectivity(root: Root, condition: Pointer<RestrictInfo>) -> f64 {
     let cached_selectivity = [condition.read().norm_selec, condition.read().outer_selec]

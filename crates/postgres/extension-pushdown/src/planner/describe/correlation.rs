@@ -5,6 +5,7 @@ use std::rc::Rc;
 use lakeshared_plan::JoinKind;
 use pgrx::pg_sys::{self, SubPlan};
 
+use super::condition::is_converted_by_time_zone;
 use super::extremes::{Extremes, estimate_collision_rate, reduce_to_extremes};
 use super::outer_rows::describe_outer_rows;
 use super::query::{describe_query_source, finish_query, list_init_plan_parameters};
@@ -129,6 +130,7 @@ impl Subquery {
     }
 
     /// If `clause` compares an expression of the inner row with one of the outer row, returns them.
+    /// Distinct values of the former must stay distinct in the comparison, since it becomes a group key.
     fn split_comparison(&self, clause: Expr) -> Option<[Expr; 2]> {
         let [left, right] = clause.get_operands()?;
         let parameter_ids = self.list_parameter_ids();
@@ -138,6 +140,7 @@ impl Subquery {
                 !inner.contains_parameter(&parameter_ids)
                     && !inner.list_vars().is_empty()
                     && outer.list_vars().is_empty()
+                    && !is_converted_by_time_zone(*inner, *outer)
             })
     }
 

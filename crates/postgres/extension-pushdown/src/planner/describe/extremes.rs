@@ -6,6 +6,7 @@
 use lakeshared_plan::ComparisonOperator;
 use pgrx::pg_sys::{self, BoolExprType};
 
+use super::condition::is_converted_by_time_zone;
 use super::{allocate_range_index, build_condition, build_subquery_source};
 use crate::fragment::{Fragment, Grouping};
 use crate::node_builders::{build_extreme, build_logical_operator, build_null_test, build_var};
@@ -54,15 +55,13 @@ fn find_compared_value(clause: Expr, build_indexes: &[i32]) -> Option<(Expr, boo
             .iter()
             .any(|index| build_indexes.contains(index))
     };
-    let [value] = (comparison
-        .get_operands()?
-        .into_iter()
-        .filter(reads_build_side)
-        .collect::<Vec<_>>())[..]
-    else {
-        return None;
-    };
+    let mut operands = comparison.get_operands()?;
+    operands.sort_by_key(reads_build_side);
+    let [other, value] = operands;
     let is_valid = (is_inequality || is_null_test)
+        && reads_build_side(&value)
+        && !reads_build_side(&other)
+        && !is_converted_by_time_zone(value, other)
         && is_subset(&value.list_range_indexes(), build_indexes)
         && value.get_collation() == operation.inputcollid;
     is_valid.then_some((value, is_null_test))

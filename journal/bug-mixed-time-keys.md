@@ -1,0 +1,16 @@
+# Comparisons of `timestamp` with `timestamptz` repeated or missed rows
+
+**Found by.** An independent tester (a model) of read-only SQL.
+
+**Symptom.** With times in the hour that daylight saving time skips, a correlated aggregate repeated its outer row, and `< ANY` returned 119
+rows instead of 149.
+
+**Cause.** The conversion to `timestamptz` maps a skipped time, or a skipped date, to a later one. The rewrites grouped by the unconverted
+value, or took its extremes. PostgreSQL's own proofs of uniqueness made the same assumption.
+
+**Fix.** Such an operand is no group key, so the subquery is grouped by the outer values instead, and it is not reduced to extremes. Patch
+0014 proves no uniqueness from such an equality.
+
+**Cost.** Those subqueries have one more join, or test all rows. Not measured.
+
+**Test.** The tests of skipped times in `tests/test_planner_assumptions.py`.

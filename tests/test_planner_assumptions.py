@@ -1,0 +1,130 @@
+"""Plans rely only on keys and orders that hold in the snapshot and in the comparison's type."""
+
+import psycopg
+import pytest
+
+from harness.differential.compare import list_columnar_scans
+
+SETUP_SQL = """
+    CREATE TABLE payments AS SELECT timestamp '2024-03-10' + n % 7 * interval '30 min' AS posted_at,
+        date '2011-12-29' + n % 3 AS posted_on, 1 AS amount FROM generate_series(1, 21000) n;
+    CREATE TABLE postings (posted_at timestamp PRIMARY KEY);
+    INSERT INTO postings SELECT DISTINCT posted_at FROM payments;
+    CREATE TABLE calls AS SELECT n AS id, timestamptz '2024-03-10 05:00Z' + n * interval '1 min'
+        AS called_at FROM generate_series(0, 199) n;
+    CREATE TABLE days AS SELECT timestamptz '2011-12-30 10:00Z' AS starts_at;
+    ANALYZE
+"""
+# `{}` is the inner column, with or without a cast to `timestamptz`.
+MIXED_TIME_QUERIES = [
+    "SELECT id, (SELECT sum(amount) FROM payments WHERE {} = called_at) FROM calls",
+    "SELECT id, (SELECT amount FROM payments WHERE called_at = {} LIMIT 1) FROM calls",
+    "SELECT id, n FROM calls, LATERAL (SELECT count(*) n FROM payments WHERE {} = called_at) s",
+    "SELECT id FROM calls WHERE called_at IN (SELECT {} FROM postings)",
+    "SELECT id FROM calls WHERE called_at IN (SELECT {} FROM payments)",
+    "SELECT id FROM calls LEFT JOIN postings ON {} = called_at",
+    "SELECT id FROM calls LEFT JOIN (SELECT DISTINCT posted_at FROM payments) s ON {} = called_at",
+    "SELECT id FROM calls WHERE called_at < ANY (SELECT {} FROM payments)",
+    "SELECT id, called_at >= ALL (SELECT {} FROM payments) FROM calls",
+    "SELECT id FROM calls WHERE NOT EXISTS (SELECT FROM payments WHERE {} > called_at)",
+]
+LOANS_SQL = """
+    DROP TABLE IF EXISTS loans CASCADE;
+    CREATE TABLE loans (id int PRIMARY KEY, balance int, fees int[]) {};
+    INSERT INTO loans SELECT n, 100, ARRAY[1, 2] FROM generate_series(1, 3000) n;
+    ANALYZE loans
+"""
+PARTITIONS_SQL = "PARTITION BY RANGE (id); CREATE TABLE all_loans PARTITION OF loans DEFAULT"
+KEY_QUERIES = {
+    "SELECT count(*) FROM (SELECT DISTINCT id, balance FROM loans) s": 3001,
+    "SELECT count(DISTINCT id) FROM loans": 3000,
+    "SELECT sum((SELECT sum(fee) FROM unnest(fees) fee)) FROM loans": 10000,
+    "SELECT count(*) FROM loans WHERE EXISTS (SELECT FROM unnest(fees) fee WHERE fee > 100)": 1,
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster("--readers=0")
+    cluster.query(SETUP_SQL)
+    return cluster
+
+
+def connect(cluster, mode):
+    connection = cluster.connect(columnar=mode)
+    connection.execute("SET lakeshared.columnar_startup_cost = 0; SET jit = off")
+    return connection
+
+
+@pytest.mark.parametrize("sql", MIXED_TIME_QUERIES)
+def test_a_comparison_in_a_skipped_hour_equals_one_with_a_cast(cluster, sql):
+    with connect(cluster, "prefer") as columnar, connect(cluster, "off") as pages:
+        for connection in [columnar, pages]:
+            connection.execute("SET timezone = 'America/New_York'")
+        expected_rows = sorted(pages.execute(sql.format("posted_at::timestamptz")))
+        assert sorted(columnar.execute(sql.format("posted_at"))) == expected_rows
+
+
+def test_a_skipped_date_does_not_repeat_the_outer_row(cluster):
+    with connect(cluster, "prefer") as connection:
+        connection.execute("SET timezone = 'Pacific/Apia'")
+        sql = "SELECT (SELECT sum(amount) FROM payments WHERE posted_on = starts_at) FROM days"
+        assert connection.execute(sql).fetchall() == [(14000,)]
+
+
+def test_a_lookup_of_two_equal_times_fails(cluster):
+    with connect(cluster, "prefer") as connection:
+        connection.execute("SET timezone = 'America/New_York'; SET enable_indexscan = off")
+        connection.execute("SET enable_bitmapscan = off")
+        with pytest.raises(psycopg.errors.CardinalityViolation):
+            connection.execute(
+                "SELECT (SELECT posted_at FROM postings WHERE posted_at = called_at) FROM calls"
+            )
+
+
+@pytest.mark.parametrize("partitions", ["", PARTITIONS_SQL], ids=["plain", "partitioned"])
+def test_a_snapshot_can_see_a_deleted_key_and_its_own_insert(cluster, partitions):
+    cluster.query(LOANS_SQL.format(partitions))
+    with connect(cluster, "prefer") as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        cluster.query("DELETE FROM loans WHERE id = 7")
+        connection.execute("UPDATE loans SET balance = 1 WHERE id = 8")
+        scan = list_columnar_scans(connection, next(iter(KEY_QUERIES)))[0]
+        assert "Snapshot LSN" in scan, "a write without a duplicate key keeps the scan"
+        connection.execute("INSERT INTO loans VALUES (7, 555, ARRAY[1000])")
+        assert {sql: connection.execute(sql).fetchone()[0] for sql in KEY_QUERIES} == KEY_QUERIES
+
+
+def test_the_actions_of_a_rule_can_see_two_rows_with_one_key(cluster):
+    cluster.query(LOANS_SQL.format(""))
+    cluster.query("""
+        CREATE EXTENSION dblink;
+        CREATE TABLE requests (dsn text);
+        CREATE RULE replace_loan AS ON INSERT TO requests DO INSTEAD (
+            INSERT INTO loans
+                SELECT 7, length(dblink_exec(NEW.dsn, 'DELETE FROM loans WHERE id = 7'));
+            SELECT count(*) FROM (SELECT DISTINCT id, balance FROM loans) s)""")
+    with connect(cluster, "prefer") as connection:
+        dsn = psycopg.conninfo.make_conninfo(connection.info.dsn, password=connection.info.password)
+        sql = psycopg.sql.SQL("INSERT INTO requests VALUES ({})").format(dsn)
+        assert connection.execute(sql).fetchall() == [(3001,)]
+
+
+@pytest.mark.parametrize("mode", ["off", "prefer"])
+@pytest.mark.parametrize("is_own_constraint", [False, True])
+def test_an_older_snapshot_ignores_a_newer_constraint(cluster, mode, is_own_constraint):
+    cluster.query("""
+        DROP TABLE IF EXISTS fees;
+        CREATE TABLE fees AS SELECT * FROM (VALUES (1, 10), (1, 20), (NULL, 30)) v (id, amount)""")
+    counts = {
+        "SELECT FROM fees GROUP BY id, amount": 3,
+        "SELECT FROM fees WHERE id IS NULL": 1,
+        "SELECT FROM calls LEFT JOIN fees USING (id)": 201,
+    }
+    with connect(cluster, mode) as connection, cluster.connect() as other:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        other.execute("DELETE FROM fees WHERE amount > 10")
+        (connection if is_own_constraint else other).execute(
+            "ALTER TABLE fees ADD PRIMARY KEY (id)"
+        )
+        assert {sql: connection.execute(sql).rowcount for sql in counts} == counts
