@@ -232,23 +232,13 @@ impl Expr {
 
     /// Like [`Expr::list_children`], but also returns the clauses and subqueries of a `Query`.
     pub fn list_query_children(self) -> Vec<Expr> {
-        unsafe extern "C-unwind" fn collect(node: *mut pg_sys::Node, output: *mut c_void) -> bool {
-            // SAFETY: `output` is the vector below, and `node` is null or part of the tree.
-            unsafe { (*output.cast::<Vec<Expr>>()).extend(Pointer::from_nullable(node).map(Expr)) };
-            false
-        }
-        let mut children = Vec::new();
-        // SAFETY: The walker calls `collect` with `children` before it returns.
-        unsafe {
-            let output = (&raw mut children).cast();
+        // SAFETY: The tag selects the walker for the type of the node.
+        collect_nodes(|visit, output| unsafe {
             match self.get_tag() {
-                NodeTag::T_Query => {
-                    pg_sys::query_tree_walker_impl(self.as_ptr(), Some(collect), output, 0)
-                }
-                _ => pg_sys::expression_tree_walker_impl(self.as_ptr(), Some(collect), output),
-            };
-        }
-        children
+                NodeTag::T_Query => pg_sys::query_tree_walker_impl(self.as_ptr(), visit, output, 0),
+                _ => pg_sys::expression_tree_walker_impl(self.as_ptr(), visit, output),
+            }
+        })
     }
 
     /// Visits the tree in preorder. `visit` returns whether to descend into the node.
@@ -366,6 +356,28 @@ impl Expr {
             && !self.is_volatile()
             && !unsafe { pg_sys::expression_returns_set(self.as_ptr()) }
     }
+}
+
+/// Returns the nodes that `walk`, one of PostgreSQL's walkers, passes to its callback.
+fn collect_nodes(
+    walk: impl FnOnce(pg_sys::tree_walker_callback, *mut c_void) -> bool,
+) -> Vec<Expr> {
+    unsafe extern "C-unwind" fn collect(node: *mut pg_sys::Node, output: *mut c_void) -> bool {
+        // SAFETY: `output` is the vector below, and `node` is null or part of the tree.
+        unsafe { (*output.cast::<Vec<Expr>>()).extend(Pointer::from_nullable(node).map(Expr)) };
+        false
+    }
+    let mut nodes = Vec::new();
+    walk(Some(collect), (&raw mut nodes).cast());
+    nodes
+}
+
+/// Returns the expressions, lists and queries in all fields of `entry`.
+pub fn list_entry_nodes(entry: Pointer<pg_sys::RangeTblEntry>) -> Vec<Expr> {
+    // SAFETY: The walker accepts any range table entry.
+    collect_nodes(|visit, output| unsafe {
+        pg_sys::range_table_entry_walker_impl(entry.as_ptr(), visit, output, 0)
+    })
 }
 
 impl PartialEq for Expr {

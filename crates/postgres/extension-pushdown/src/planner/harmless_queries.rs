@@ -5,7 +5,7 @@ use std::ffi::c_void;
 use pgrx::pg_sys::{self, NodeTag, Oid, RTEKind, SubLinkType, SubPlan};
 
 use super::describe::get_subplan_root;
-use super::{Root, list_enclosing_levels};
+use super::{Root, list_enclosing_levels, list_level_nodes};
 use crate::nodes::{Expr, read_integers, read_list};
 
 /// Returns the parameters of `constants` whose subqueries have no side effect, and raise no error
@@ -20,7 +20,8 @@ pub fn list_harmless_parameters(root: Root, constants: &[Expr]) -> Vec<i32> {
                 if !constants.iter().any(|node| node.contains_parameter(&ids)) {
                     continue;
                 }
-                let query = get_subplan_root(level, plan.read().plan_id).read().parse;
+                let subroot = get_subplan_root(level, plan.read().plan_id);
+                let query = subroot.read().parse;
                 let has_one_row = (*query).hasAggs
                     && (*query).groupClause.is_null()
                     && (*query).groupingSets.is_null();
@@ -28,7 +29,9 @@ pub fn list_harmless_parameters(root: Root, constants: &[Expr]) -> Vec<i32> {
                     plan.read().subLinkType,
                     SubLinkType::EXISTS_SUBLINK | SubLinkType::ARRAY_SUBLINK
                 );
-                if (has_one_row || accepts_any_rows) && is_harmless(Expr::new(query)) {
+                if (has_one_row || accepts_any_rows)
+                    && list_level_nodes(subroot).into_iter().all(is_harmless)
+                {
                     harmless_ids.extend(ids);
                 }
             }

@@ -42,7 +42,7 @@ pub use self::local_plan::LocalOrigin;
 use self::replan::PlanKind;
 pub use self::replan::{find_attached_query, find_attached_settings_hash, plan_on_scan_nodes};
 use crate::executor::{get_invalidation_count, record_planning_invalidations};
-use crate::nodes::Pointer;
+use crate::nodes::{Expr, Pointer, read_list};
 use crate::settings::{ColumnarMode, MODE, READER_PAGE_MISS_COST_FACTOR, SCAN_NODE_PARALLELISM};
 use crate::unguarded::{self, run_guarded};
 
@@ -157,6 +157,23 @@ fn list_enclosing_levels(root: Root) -> impl Iterator<Item = Root> {
     std::iter::successors(Some(root), get_parent)
 }
 
+/// Returns the query of `root`, and the select lists that the planner has moved out of it by
+/// flattening a `UNION ALL`.
+fn list_level_nodes(root: Root) -> Vec<Expr> {
+    // SAFETY: `parse` is the query, and the list holds `AppendRelInfo` nodes with null or a list.
+    unsafe {
+        let links = read_list::<pg_sys::AppendRelInfo>(root.read().append_rel_list).into_iter();
+        // The columns of a partition are plain variables.
+        let select_lists = links
+            .map(Pointer::read)
+            .filter(|link| {
+                link.parent_reloid == pg_sys::InvalidOid && !link.translated_vars.is_null()
+            })
+            .map(|link| Expr::new(link.translated_vars));
+        select_lists.chain([Expr::new(root.read().parse)]).collect()
+    }
+}
+
 fn is_scan_or_join(rel: Rel) -> bool {
     rel.read().reloptkind != pg_sys::RelOptKind::RELOPT_UPPER_REL
 }
@@ -236,6 +253,7 @@ unsafe extern "C-unwind" fn add_base_paths(
 }
 
 fn observe_base_relation(root: Root, rel: Rel) {
+    pgrx::check_for_interrupts!();
     replan::enter_level(root);
     replan::observe_relation(root, rel);
     // An analyst's lookups have no hot set, and one in each of many partitions is slower than a scan.

@@ -8,7 +8,7 @@ use pgrx::prelude::*;
 
 use super::describe::{Description, describe_relation, is_placeholder, replace_placeholders};
 use super::harmless_queries::list_harmless_parameters;
-use super::join_order::{estimate_scan_cost, optimize_fragment};
+use super::join_order::{estimate_scan_cost, optimize_level_fragment};
 use super::local_plan::{copy_init_plan_list, create_local_plans, estimate_local_cost};
 use super::modification::{is_modification, order_target_rows, resolve_row_identity};
 use super::path_tree::{contains_custom_path, copy_path};
@@ -64,7 +64,7 @@ impl ScanSpecification {
         scan_columns: Vec<Expr>,
         row_count: f64,
     ) -> Result<ScanSpecification, Unsupported> {
-        let fragment = check_fragment(optimize_fragment(fragment))?;
+        let fragment = check_fragment(optimize_level_fragment(root, fragment))?;
         reject_volatile_functions(root, fragment.runtime_constants.iter().copied())?;
         Ok(ScanSpecification {
             remote_cost: estimate_scan_cost(&fragment, row_count),

@@ -2,14 +2,17 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::hash::Hash;
 use std::rc::Rc;
+use std::thread::LocalKey;
 
 use pgrx::PgMemoryContexts;
-use pgrx::pg_sys::{self, RelOptInfo};
+use pgrx::pg_sys::{self, PlannerInfo, RelOptInfo};
 
-use super::Rel;
 use super::describe::{Description, JoinInputs};
 use super::path::ScanSpecification;
+use super::{Rel, Root};
+use crate::nodes::Pointer;
 use crate::translate::Unsupported;
 
 #[derive(Default)]
@@ -21,22 +24,59 @@ pub struct RelationState {
     pub specifications: Vec<Rc<ScanSpecification>>,
     /// Why operations on top of the relation were not pushed down.
     pub notes: Vec<String>,
-    /// Whether the statement can ask how a value of this table is stored, once that is known.
-    pub may_inspect_representation: Option<bool>,
+}
+
+/// Results of searches through one query level.
+#[derive(Clone, Copy, Default)]
+pub struct LevelState {
+    pub inspects_representation: Option<bool>,
+    pub is_volatile: Option<bool>,
 }
 
 thread_local! {
     static RELATION_STATES: RefCell<HashMap<*mut RelOptInfo, RelationState>> = RefCell::default();
+    /// The key includes whether the planner has finished rewriting the level's expressions.
+    static LEVEL_STATES: RefCell<HashMap<(*mut PlannerInfo, bool), LevelState>> = RefCell::default();
 }
 
-/// Removes a relation's state when PostgreSQL frees the relation, also after an error.
-struct StateRemover(*mut RelOptInfo);
+/// Removes the state of a planner structure when PostgreSQL frees that, also after an error.
+struct StateRemover<K: Eq + Hash + 'static, V: 'static> {
+    states: &'static LocalKey<RefCell<HashMap<K, V>>>,
+    key: K,
+}
 
-impl Drop for StateRemover {
+impl<K: Eq + Hash, V> StateRemover<K, V> {
+    fn attach_to<T>(self, structure: Pointer<T>) {
+        // SAFETY: The planner allocates each relation and each query level as one chunk.
+        let context = unsafe { pg_sys::GetMemoryChunkContext(structure.as_ptr().cast()) };
+        PgMemoryContexts::For(context).leak_and_drop_on_delete(self);
+    }
+}
+
+impl<K: Eq + Hash, V> Drop for StateRemover<K, V> {
     fn drop(&mut self) {
         // The map is already destroyed if this runs in an exit handler.
-        let _ = RELATION_STATES.try_with(|states| states.borrow_mut().remove(&self.0));
+        let _ = (self.states).try_with(|states| states.borrow_mut().remove(&self.key));
     }
+}
+
+/// Returns the result of `search` for `level`, which is cached in the field that `get_field` selects.
+/// Each table of a statement asks about all of its levels.
+pub fn search_level_once(
+    level: Root,
+    get_field: fn(&mut LevelState) -> &mut Option<bool>,
+    search: impl FnOnce() -> bool,
+) -> bool {
+    let key = (level.as_ptr(), !level.read().simple_rel_array.is_null());
+    let state = LEVEL_STATES.with_borrow(|states| states.get(&key).copied());
+    if let Some(result) = state.and_then(|mut state| *get_field(&mut state)) {
+        return result;
+    } else if state.is_none() {
+        let states = &LEVEL_STATES;
+        StateRemover { states, key }.attach_to(level);
+    }
+    let result = search();
+    LEVEL_STATES.with_borrow_mut(|states| *get_field(states.entry(key).or_default()).insert(result))
 }
 
 /// `read` must not call PostgreSQL.
@@ -47,9 +87,8 @@ pub fn read_state<T>(rel: Rel, read: impl FnOnce(&RelationState) -> T) -> Option
 /// `update` must not call PostgreSQL.
 pub fn update_state<T>(rel: Rel, update: impl FnOnce(&mut RelationState) -> T) -> T {
     if read_state(rel, |_| ()).is_none() {
-        // SAFETY: The planner allocates each relation as one chunk.
-        let context = unsafe { pg_sys::GetMemoryChunkContext(rel.as_ptr().cast()) };
-        PgMemoryContexts::For(context).leak_and_drop_on_delete(StateRemover(rel.as_ptr()));
+        let (states, key) = (&RELATION_STATES, rel.as_ptr());
+        StateRemover { states, key }.attach_to(rel);
     }
     RELATION_STATES.with_borrow_mut(|states| update(states.entry(rel.as_ptr()).or_default()))
 }

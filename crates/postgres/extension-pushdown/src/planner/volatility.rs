@@ -1,10 +1,11 @@
 //! Volatile functions, which must run for the same rows as in PostgreSQL's own plan.
 
-use pgrx::pg_sys::{self, PlannerInfo};
+use pgrx::pg_sys::PlannerInfo;
 
-use super::Root;
 use super::describe::is_subplan;
 use super::local_plan::{contains_level, has_row_marks};
+use super::state::search_level_once;
+use super::{Root, list_level_nodes};
 use crate::nodes::{Expr, read_list};
 use crate::translate::Unsupported;
 
@@ -12,13 +13,15 @@ use crate::translate::Unsupported;
 /// statement, calls a volatile function or locks rows. Subqueries can read each other, so none is
 /// singled out.
 pub fn has_volatile_subplan(root: Root) -> bool {
-    // SAFETY: The list has the planner state of each subplan, whose `parse` is its query.
-    unsafe {
-        (read_list::<PlannerInfo>((*root.read().glob).subroots).iter()).any(|&level| {
-            pg_sys::contain_volatile_functions(level.read().parse.cast())
+    // SAFETY: The list has the planner state of each subplan.
+    let subplans = unsafe { read_list::<PlannerInfo>((*root.read().glob).subroots) };
+    subplans.into_iter().any(|level| {
+        let search = || {
+            list_level_nodes(level).into_iter().any(Expr::is_volatile)
                 || contains_level(level, has_row_marks)
-        })
-    }
+        };
+        search_level_once(level, |state| &mut state.is_volatile, search)
+    })
 }
 
 /// Returns whether `node` can start a subquery that calls a volatile function. [`Expr::is_volatile`]

@@ -12,6 +12,7 @@ use super::partial_aggregation::{
 };
 use super::source::{build_append, build_filter};
 use super::{Translator, Unsupported, list_columns};
+use crate::executor::MAX_LOCAL_BYTE_COUNT;
 use crate::fragment::Grouping;
 use crate::nodes::Expr;
 use crate::source::Source;
@@ -28,6 +29,19 @@ fn build_overflow_check(output: &Expression) -> Option<Expression> {
     };
     let is_null = Expression::IsNull(Box::new(output.clone()));
     Some(Expression::Or(vec![is_null, build_boolean(true)]))
+}
+
+/// Each grouping set copies `plan`, with its local inputs, own writes and `IN` lists.
+fn check_copy_size(plan: &Plan, set_count: usize) -> Result<(), Unsupported> {
+    /// An integer takes about this many times its encoded size in memory.
+    const DECODED_SIZE_FACTOR: usize = 8;
+    let byte_count = postcard::experimental::serialized_size(plan).expect("a plan is serializable");
+    match byte_count * DECODED_SIZE_FACTOR * (set_count - 1) <= MAX_LOCAL_BYTE_COUNT {
+        true => Ok(()),
+        false => Err(Unsupported::new(
+            "grouping sets whose copies of their input exceed 128 MiB",
+        )),
+    }
 }
 
 /// What each grouping set aggregates.
@@ -189,6 +203,7 @@ impl Translator {
         let mut outputs = take(&mut self.group_outputs);
         restore_int8_outputs(&mut outputs[key_count..]);
         let input = SetInput::new(aggregation, grouping);
+        check_copy_size(&input.plan, grouping.sets.len())?;
         let call_columns = (key_count + input.aggregates.len()..).map(Expression::Column);
         outputs.extend(
             grouping

@@ -13,7 +13,7 @@ use super::table::{get_alias, list_children};
 use super::{describe_input, get_range_entry};
 use crate::fragment::Fragment;
 use crate::node_builders::build_var;
-use crate::nodes::{Expr, Pointer, read_c_string, read_expressions, read_list};
+use crate::nodes::{Expr, Pointer, list_entry_nodes, read_c_string, read_expressions, read_list};
 use crate::planner::local_plan::{LocalOrigin, can_plan_twice, get_subquery_root};
 use crate::planner::path_tree::get_custom_path_depth;
 use crate::planner::volatility::{has_volatile_subplan, is_volatile};
@@ -45,9 +45,7 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
             .into_iter()
             .filter(is_member)
             .collect();
-        let expressions: Vec<_> = (members.iter())
-            .flat_map(|&member| list_expressions(root, member, members.len() > 1))
-            .collect();
+        let expressions = list_expressions(root, rel, &members);
         let may_read_cte = (members.iter()).any(|member| {
             matches!(
                 member.read().rtekind,
@@ -102,6 +100,10 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
             pg_sys::NodeTag::T_List => node.contains(|node| {
                 is_user_function_call(node) || node.get_tag() == pg_sys::NodeTag::T_CoerceViaIO
             }),
+            pg_sys::NodeTag::T_TableSampleClause => node
+                .list_children()
+                .into_iter()
+                .any(|child| child.contains(is_call)),
             _ => node.contains(is_call) && check_predicate(node).unwrap_or(true),
         };
         let needs_guard = may_read_cte || expressions.into_iter().any(is_fallible);
@@ -239,27 +241,33 @@ fn build_local_source(
     })
 }
 
-/// Returns the expressions, lists and queries that a scan of the base relation `rel` evaluates.
-fn list_expressions(root: Root, rel: Rel, includes_join_conditions: bool) -> Vec<Expr> {
-    let (entry, rel) = (get_range_entry(root, rel).read(), rel.read());
-    // SAFETY: Each field is null or a node, and the last two lists hold `RestrictInfo` nodes.
+/// Returns the expressions, lists and queries that a plan for `rel` evaluates. `members` are its base
+/// relations.
+fn list_expressions(root: Root, rel: Rel, members: &[Rel]) -> Vec<Expr> {
+    // SAFETY: A target lists expressions, and the lists of conditions hold `RestrictInfo` nodes.
     unsafe {
-        let mut nodes = read_expressions((*rel.reltarget).exprs);
-        let definitions: [*mut pg_sys::Node; 4] = [
-            entry.functions.cast(),
-            entry.values_lists.cast(),
-            entry.tablefunc.cast(),
-            entry.subquery.cast(),
-        ];
-        nodes.extend(
-            definitions
-                .into_iter()
-                .filter(|node| !node.is_null())
-                .map(|node| Expr::new(node)),
-        );
-        nodes.extend(read_list(rel.baserestrictinfo).into_iter().map(get_clause));
-        if includes_join_conditions {
-            nodes.extend(read_list(rel.joininfo).into_iter().map(get_clause));
+        let mut nodes = Vec::new();
+        for &member in members {
+            nodes.extend(read_expressions((*member.read().reltarget).exprs));
+            nodes.extend(list_entry_nodes(get_range_entry(root, member)));
+            nodes.extend(
+                read_list(member.read().baserestrictinfo)
+                    .into_iter()
+                    .map(get_clause),
+            );
+        }
+        if members.len() > 1 {
+            nodes.extend(read_expressions((*rel.read().reltarget).exprs));
+            let conditions = members
+                .iter()
+                .flat_map(|member| read_list(member.read().joininfo));
+            nodes.extend(conditions.map(get_clause));
+            // An equality that joins two members is not in `joininfo`.
+            let operands = (read_list::<pg_sys::EquivalenceClass>(root.read().eq_classes)
+                .into_iter())
+            .flat_map(|class| read_list::<pg_sys::EquivalenceMember>(class.read().ec_members))
+            .filter(|operand| pg_sys::bms_overlap(operand.read().em_relids, rel.read().relids));
+            nodes.extend(operands.map(|operand| Expr::new(operand.read().em_expr)));
         }
         nodes
     }

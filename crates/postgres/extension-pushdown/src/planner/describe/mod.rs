@@ -73,6 +73,7 @@ pub fn describe_relation(root: Root, rel: Rel) -> Result<Rc<Description>, Unsupp
     if let Some(description) = read_state(rel, |state| state.description.clone()).flatten() {
         return description;
     }
+    pgrx::check_for_interrupts!();
     let description = build_description(root, rel).and_then(|description| {
         check_relation_count(description.source.count_relations())?;
         Ok(Rc::new(description))

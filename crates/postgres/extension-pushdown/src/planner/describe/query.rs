@@ -13,7 +13,7 @@ use super::{describe_grouping, describe_input};
 use crate::fragment::{Fragment, SortClause, TopN};
 use crate::nodes::{Expr, Pointer, read_integers, read_list};
 use crate::planner::init_plans::can_adopt_init_plans;
-use crate::planner::join_order::optimize_fragment;
+use crate::planner::join_order::optimize_level_fragment;
 use crate::planner::volatility::reject_volatile_functions;
 use crate::planner::{Rel, Root};
 use crate::source::{Input, Source, is_subset};
@@ -304,7 +304,7 @@ pub fn finish_query(
     fragment: Fragment,
     correlation_ids: &[i32],
 ) -> Result<Fragment, Unsupported> {
-    let fragment = check_fragment(optimize_fragment(fragment))?;
+    let fragment = check_fragment(optimize_level_fragment(root, fragment))?;
     let init_plan_ids = match can_adopt_init_plans(root) {
         true => Vec::new(),
         false => list_init_plan_parameters(root),

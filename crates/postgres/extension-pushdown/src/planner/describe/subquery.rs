@@ -11,11 +11,10 @@ use super::query::describe_query;
 use super::subplan::{SubplanScope, get_subplan_root};
 use super::table::{get_alias, list_children};
 use super::{Description, describe_input, get_range_entry};
-use crate::executor::SCAN_METHODS;
 use crate::fragment::{Fragment, SharedCte};
 use crate::nodes::{Pointer, read_expressions, read_integers, read_list};
 use crate::order_sensitivity::is_fragment_order_sensitive;
-use crate::planner::join_order::{estimate_fragment_cost, optimize_fragment};
+use crate::planner::join_order::{estimate_fragment_cost, optimize_level_fragment};
 use crate::planner::volatility::{has_volatile_subplan, reject_volatile_functions};
 use crate::planner::{Rel, Root, list_enclosing_levels};
 use crate::source::{Input, Source, SubquerySource};
@@ -118,13 +117,12 @@ fn describe_cte(root: Root, rel: Rel) -> Result<Fragment, Unsupported> {
         return Err(Unsupported::new("sharing a CTE between scans"));
     }
     // All references, and all rescans of one, must see the same rows. Neither is counted in
-    // `cterefcount`, which the parser sets before the planner inlines other CTEs.
+    // `cterefcount`, which the parser sets before the planner inlines other CTEs. Two evaluations can
+    // have different plans, and one can fall back to pages, so the query must leave no choice.
     let has_repeatable_inputs = list_local_origins(&fragment.source)
         .all(|origin| origin.is_repeatable)
         && (fragment.runtime_constants.is_empty() || !may_change_settings(root));
-    match has_repeatable_inputs
-        && (runs_on_scan_nodes(root, plan_id) || !is_fragment_order_sensitive(&fragment))
-    {
+    match has_repeatable_inputs && !is_fragment_order_sensitive(&fragment) {
         true => Ok(fragment),
         false => Err(Unsupported::new(
             "a materialized CTE whose rows can differ between evaluations",
@@ -140,41 +138,13 @@ fn may_change_settings(root: Root) -> bool {
     has_volatile_subplan(root) || list_enclosing_levels(root).any(is_volatile)
 }
 
-/// Returns whether scan nodes make all choices of the subplan, which a CTE's other references read.
-fn runs_on_scan_nodes(root: Root, plan_id: i32) -> bool {
-    use pg_sys::NodeTag::{T_CustomScan, T_Limit, T_Result, T_Sort, T_SubqueryScan};
-    // SAFETY: The list has each subplan. The tag identifies the type of a node.
-    unsafe {
-        let mut plan: *mut pg_sys::Plan =
-            pg_sys::list_nth((*root.read().glob).subplans, plan_id - 1).cast();
-        let mut limit_count = 0;
-        while let Some(node) = plan.as_ref() {
-            limit_count += usize::from(node.type_ == T_Limit);
-            plan = match node.type_ {
-                T_Limit | T_Result | T_Sort => node.lefttree,
-                T_SubqueryScan => (*plan.cast::<pg_sys::SubqueryScan>()).subplan,
-                T_CustomScan => {
-                    let scan = &*plan.cast::<pg_sys::CustomScan>();
-                    return std::ptr::eq(scan.methods, &SCAN_METHODS.0)
-                        && limit_count
-                            <= usize::from(Fragment::decode(scan.custom_private).top_n.is_some());
-                }
-                _ => break,
-            };
-        }
-    }
-    false
-}
-
 fn describe_union_branches(root: Root, rel: Rel) -> Result<Vec<Fragment>, Unsupported> {
     let describe_branch = |(child, link): (Rel, Pointer<pg_sys::AppendRelInfo>)| {
         // SAFETY: The list has an expression for each column of the union.
         let outputs = unsafe { read_expressions(link.read().translated_vars) };
         reject_volatile_functions(root, outputs.iter().copied())?;
-        Ok(optimize_fragment(Fragment::new(
-            describe_input(root, child)?,
-            outputs,
-        )))
+        let fragment = Fragment::new(describe_input(root, child)?, outputs);
+        Ok(optimize_level_fragment(root, fragment))
     };
     list_children(root, rel)
         .into_iter()

@@ -143,7 +143,7 @@ pub fn describe_table(
     rel: Rel,
     lowers_subplans: bool,
 ) -> Result<Description, Unsupported> {
-    if may_inspect_representation(root, rel) {
+    if may_inspect_representation(root) {
         return Err(Unsupported::new(
             "functions of a value's storage, such as pg_column_size",
         ));

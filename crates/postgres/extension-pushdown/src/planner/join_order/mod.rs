@@ -14,6 +14,7 @@ use self::cost::{Estimate, Matching, estimate_join, get_mirror_kind};
 pub use self::cost::{estimate_fragment_cost, estimate_scan_cost};
 use self::graph::{JoinGraph, NodeSet};
 use self::reduction::reduce_subquery;
+use super::{Root, list_enclosing_levels};
 use crate::fragment::Fragment;
 use crate::nodes::insert_unique;
 use crate::source::{Condition, Input, Source, is_subset};
@@ -27,9 +28,30 @@ struct Optimizer {
 }
 
 /// The fragment's own joins must not be optimized yet.
-pub fn optimize_fragment(mut fragment: Fragment) -> Fragment {
+pub fn optimize_fragment(fragment: Fragment) -> Fragment {
+    apply_optimizer(create_optimizer, fragment)
+}
+
+/// Like [`optimize_fragment`], for a part of the query level `root`. The join order breaks ties, so
+/// in a subquery that can choose among rows, it does not depend on the columns that are read.
+pub fn optimize_level_fragment(root: Root, fragment: Fragment) -> Fragment {
+    let can_choose_rows = |level: Root| {
+        // SAFETY: `parse` is the query.
+        let query = unsafe { &*level.read().parse };
+        level.read().query_level > 1
+            && (query.hasWindowFuncs
+                || query.hasDistinctOn
+                || !(query.limitCount.is_null() && query.limitOffset.is_null()))
+    };
+    match fragment.grouping.is_none() && list_enclosing_levels(root).any(can_choose_rows) {
+        true => apply_optimizer(create_uniform_optimizer, fragment),
+        false => optimize_fragment(fragment),
+    }
+}
+
+fn apply_optimizer(create: fn(&Fragment) -> Optimizer, mut fragment: Fragment) -> Fragment {
     if matches!(fragment.source.input, Input::Join(_)) {
-        fragment.source = create_optimizer(&fragment).optimize_source(&fragment.source);
+        fragment.source = create(&fragment).optimize_source(&fragment.source);
     }
     if let Some(grouping) = (fragment.grouping.as_mut()).filter(|grouping| grouping.sets.is_empty())
     {
@@ -37,6 +59,14 @@ pub fn optimize_fragment(mut fragment: Fragment) -> Fragment {
         add_partial_aggregation(&mut fragment.source, grouping);
     }
     fragment
+}
+
+/// Assumes that one column of each relation is read.
+fn create_uniform_optimizer(fragment: &Fragment) -> Optimizer {
+    let range_indexes = fragment.source.list_range_indexes().into_iter();
+    Optimizer {
+        output_columns: range_indexes.map(|index| (index, 1.0)).collect(),
+    }
 }
 
 fn create_optimizer(fragment: &Fragment) -> Optimizer {
