@@ -14,12 +14,13 @@ mod invalidation;
 mod row_buffer;
 
 use std::cell::Cell;
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::ptr;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use cee_scape::{SigJmpBuf, call_with_sigsetjmp, siglongjmp};
+use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::{
     self, EState, MemoryContext, PlannedStmt, QueryDesc, RangeTblEntry, ScanDirection,
 };
@@ -44,6 +45,11 @@ const CLOCK_STEP_COUNT: u32 = 64;
 const RESCAN_STEP_COUNT: u32 = 256;
 /// The time that `cpu_operator_cost` stands for.
 const OPERATOR_SECONDS: f64 = 25e-9;
+/// Two plans can choose different rows, but all calls of a stable function with equal arguments must
+/// agree. Its trial counts this time for each step, so all of them switch or none does.
+const NOMINAL_STEP_TIME: Duration = Duration::from_micros(1);
+const NOMINAL_RESCAN_TIME: Duration = Duration::from_millis(1);
+const SWITCH_MEMORY_NAME: &CStr = c"plan switch";
 
 static PREVIOUS_HOOKS: OnceLock<(
     pg_sys::ExecutorStart_hook_type,
@@ -56,11 +62,15 @@ struct Trial {
     executor: *mut EState,
     /// It outlives `executor`.
     outer_memory: MemoryContext,
+    /// See [`create_switch_memory`].
+    switch_memory: MemoryContext,
     jump_target: SigJmpBuf,
     /// The error handlers at `jump_target`. A jump must not leave the scope of another one.
     handlers: (usize, usize),
     remaining_step_count: u32,
     start_time: Instant,
+    /// If it is set, it replaces the clock and the history. See [`NOMINAL_STEP_TIME`].
+    nominal_time: Option<Duration>,
     time_limit: Duration,
     /// What columnar scans have added to `time_limit`.
     extension: Duration,
@@ -117,10 +127,35 @@ unsafe extern "C-unwind" fn start_executor(execution: *mut QueryDesc, flags: c_i
             run_guarded(|| relax_row_order(Pointer::new(execution)));
         }
         if has_attached_query(Pointer::new(execution)) {
-            // A portal keeps the descriptor, so it must outlive the first executor state.
-            (*execution).tupDesc =
-                run_guarded(|| pg_sys::CreateTupleDescCopy((*execution).tupDesc));
+            run_guarded(|| create_switch_memory(Pointer::new(execution)));
         }
+    }
+}
+
+/// Creates the memory for the result's descriptor, which a portal keeps, and for the second plan. It
+/// is a child of the current executor state, and moves to the next one at a switch.
+fn create_switch_memory(execution: Pointer<QueryDesc>) {
+    // SAFETY: The executor has started, and the name is static.
+    unsafe {
+        let memory = pg_sys::AllocSetContextCreateInternal(
+            (*execution.read().estate).es_query_cxt,
+            SWITCH_MEMORY_NAME.as_ptr(),
+            pg_sys::ALLOCSET_SMALL_MINSIZE as usize,
+            pg_sys::ALLOCSET_SMALL_INITSIZE as usize,
+            pg_sys::ALLOCSET_DEFAULT_MAXSIZE as usize,
+        );
+        (*execution.as_ptr()).tupDesc = PgMemoryContexts::For(memory)
+            .switch_to(|_| pg_sys::CreateTupleDescCopy(execution.read().tupDesc));
+    }
+}
+
+/// Returns `None` if `execution` has no second plan, or another library has replaced its descriptor.
+fn find_switch_memory(execution: Pointer<QueryDesc>) -> Option<MemoryContext> {
+    // SAFETY: The descriptor of a started query is one chunk, and a context has a name.
+    unsafe {
+        has_attached_query(execution)
+            .then(|| run_guarded(|| pg_sys::GetMemoryChunkContext(execution.read().tupDesc.cast())))
+            .filter(|&memory| CStr::from_ptr((*memory).name) == SWITCH_MEMORY_NAME)
     }
 }
 
@@ -136,9 +171,14 @@ unsafe extern "C-unwind" fn run_executor(
     // destructor or an error handler.
     unsafe {
         let query = Pointer::new(execution);
-        if direction != ScanDirection::ForwardScanDirection || !prepare_trial(query) {
+        let is_forward = direction == ScanDirection::ForwardScanDirection;
+        let Some(switch_memory) =
+            find_switch_memory(query).filter(|_| is_forward && prepare_trial(query))
+        else {
             return run(execution, direction, row_count, is_single_run);
-        }
+        };
+        let must_be_repeatable =
+            has_caller_snapshot(query) && run_guarded(|| relax_row_order(query));
         let QueryDesc {
             dest,
             estate: executor,
@@ -155,6 +195,8 @@ unsafe extern "C-unwind" fn run_executor(
                 execution: query,
                 executor,
                 outer_memory,
+                switch_memory,
+                nominal_time: must_be_repeatable.then_some(NOMINAL_STEP_TIME * MIN_STEP_COUNT),
                 jump_target,
                 handlers: get_error_handlers(),
                 remaining_step_count: MIN_STEP_COUNT,
@@ -186,12 +228,9 @@ unsafe fn prepare_trial(execution: Pointer<QueryDesc>) -> bool {
     let rewind_flags = (pg_sys::EXEC_FLAG_REWIND | pg_sys::EXEC_FLAG_BACKWARD) as c_int;
     // SAFETY: The caller guarantees the executor state and the plan.
     unsafe {
-        has_attached_query(execution)
-            && !execution.read().already_executed
+        !execution.read().already_executed
             && (*execution.read().estate).es_top_eflags & rewind_flags == 0
             && PLAN_SWITCH_DELAY_MILLIS.get() >= 0
-            // A call that switches plans could choose other rows than one that does not.
-            && !(has_caller_snapshot(execution) && run_guarded(|| relax_row_order(execution)))
             && run_guarded(|| {
                 checkpoints::add_checkpoints(Pointer::new(execution.read().planstate))
             })
@@ -212,7 +251,8 @@ pub fn observe_scan_start(is_rescan: bool, start: impl FnOnce()) {
         match is_rescan {
             true => {
                 trial.remaining_step_count =
-                    trial.remaining_step_count.saturating_sub(RESCAN_STEP_COUNT)
+                    trial.remaining_step_count.saturating_sub(RESCAN_STEP_COUNT);
+                trial.nominal_time = (trial.nominal_time).map(|time| time + NOMINAL_RESCAN_TIME);
             }
             false => trial.extension = earlier_trial.extension + start_time.elapsed() * 2,
         }
@@ -249,10 +289,17 @@ unsafe fn review_trial(mut trial: Trial) -> Option<Trial> {
     // SAFETY: The closure only reads the descriptor of the running executor.
     let start_record = || unsafe { run_guarded(|| TrialRecord::start(trial.execution)) };
     let record = *trial.record.get_or_insert_with(start_record);
-    let used_time = trial.start_time.elapsed().saturating_sub(trial.extension);
-    if (record.needs_full_trial() && used_time < trial.time_limit)
-        || trial.handlers != get_error_handlers()
-    {
+    let has_time_left = match &mut trial.nominal_time {
+        Some(used_time) => {
+            *used_time += NOMINAL_STEP_TIME * CLOCK_STEP_COUNT;
+            *used_time < trial.time_limit
+        }
+        None => {
+            let used_time = trial.start_time.elapsed().saturating_sub(trial.extension);
+            record.needs_full_trial() && used_time < trial.time_limit
+        }
+    };
+    if has_time_left || trial.handlers != get_error_handlers() {
         return Some(trial);
     }
     // SAFETY: The frame of `jump_target` is live while its executor runs.
@@ -267,7 +314,7 @@ unsafe fn review_trial(mut trial: Trial) -> Option<Trial> {
         // With other settings or catalogs, planning itself can raise an error.
         run_guarded(|| invalidation::is_plan_current(trial.execution)).then_some(())?;
         run_guarded(|| can_use_scan_nodes(trial.execution)).then_some(())?;
-        let memory = (&raw mut pg_sys::CurrentMemoryContext).replace(trial.outer_memory);
+        let memory = (&raw mut pg_sys::CurrentMemoryContext).replace(trial.switch_memory);
         trial.second_plan = plan_on_scan_nodes(trial.execution);
         pg_sys::CurrentMemoryContext = memory;
         // Planning takes locks, and so accepts invalidations.
@@ -322,14 +369,17 @@ unsafe fn restart_executor(trial: Trial) {
             .as_ref()
             .copied();
         unguarded::standard_ExecutorFinish(execution);
+        run_guarded(|| pg_sys::MemoryContextSetParent(trial.switch_memory, trial.outer_memory));
         unguarded::standard_ExecutorEnd(execution);
         (*execution).plannedstmt = trial
             .second_plan
             .map_or((*execution).plannedstmt, Pointer::as_ptr);
         (*execution).already_executed = false;
         start_executor(execution, flags);
+        let query_memory = (*(*execution).estate).es_query_cxt;
+        run_guarded(|| pg_sys::MemoryContextSetParent(trial.switch_memory, query_memory));
         if let Some(timer) = timer {
-            pg_sys::CurrentMemoryContext = (*(*execution).estate).es_query_cxt;
+            pg_sys::CurrentMemoryContext = query_memory;
             run_guarded(|| {
                 (*execution).totaltime = Pointer::allocate(timer).as_ptr();
                 pg_sys::InstrStopNode((*execution).totaltime, 0.0);

@@ -1,0 +1,84 @@
+"""The work and the memory of planning, and of the queries in functions, stay bounded."""
+
+import os
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+
+PAYMENT_COUNT = 200_000
+SETUP_SQL = f"""
+    CREATE TABLE payments (id int PRIMARY KEY, note text) WITH (autovacuum_enabled = off);
+    INSERT INTO payments SELECT n, md5(n::text) FROM generate_series(1, {PAYMENT_COUNT}) n;
+    ANALYZE;
+    CREATE FUNCTION find_payment(min_id int) RETURNS payments LANGUAGE sql STABLE
+        AS 'SELECT * FROM payments WHERE id >= min_id ORDER BY id LIMIT 1';
+    CREATE FUNCTION find_last_payment(unused int) RETURNS payments LANGUAGE sql STABLE
+        AS 'SELECT * FROM payments WHERE id + 0 >= {PAYMENT_COUNT} ORDER BY id LIMIT 1';
+    CREATE FUNCTION count_backend_bytes(unused bigint) RETURNS numeric LANGUAGE sql
+        AS 'SELECT sum(total_bytes) FROM pg_backend_memory_contexts'
+"""
+MAX_MEMORY_GROWTH = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster("--readers=0")
+    cluster.query(SETUP_SQL)
+    return cluster
+
+
+@pytest.fixture
+def connection(cluster):
+    with cluster.connect() as connection:
+        connection.execute("""SET lakeshared.columnar_startup_cost = 5; SET jit = off;
+            SET lakeshared.min_columnar_table_size = '1MB'""")
+        yield connection
+
+
+@pytest.mark.parametrize(
+    "function, call_count", [("find_payment", 20_000), ("find_last_payment", 100)]
+)
+def test_calls_of_a_sql_function_free_their_memory(connection, function, call_count):
+    sql = f"""SELECT count_backend_bytes(sum(({function}(n)).id))
+        FROM (SELECT generate_series(1, %s::int) n) calls"""
+    first_size, _, last_size = (
+        connection.execute(sql, [count]).fetchone()[0] for count in [2, 2, call_count]
+    )
+    assert last_size - first_size < MAX_MEMORY_GROWTH
+
+
+def test_each_call_of_a_stable_function_switches_after_the_same_rows(connection):
+    sql = "SELECT pg_stat_get_xact_tuples_fetched('payments_pkey'::regclass)"
+    with connection.transaction():
+        totals = []
+        for _ in range(5):
+            rows = connection.execute("SELECT id FROM find_last_payment(0)").fetchall()
+            assert rows == [(PAYMENT_COUNT,)]
+            totals.append(connection.execute(sql).fetchone()[0])
+    (row_count,) = {later - earlier for earlier, later in pairwise(totals)}
+    assert 0 < row_count < PAYMENT_COUNT / 2
+
+
+def measure_cpu_seconds(connection, sql):
+    def read_cpu_ticks():
+        fields = Path(f"/proc/{connection.info.backend_pid}/stat").read_text().rsplit(")")[-1]
+        return int(fields.split()[11])
+
+    start_ticks = read_cpu_ticks()
+    connection.execute(sql)
+    return (read_cpu_ticks() - start_ticks) / os.sysconf("SC_CLK_TCK")
+
+
+@pytest.mark.parametrize(
+    "branch",
+    ["SELECT note FROM payments WHERE id = {}", "SELECT (SELECT note FROM payments WHERE id = {})"],
+    ids=["tables", "subqueries"],
+)
+def test_many_subqueries_are_planned_in_about_the_time_without_scans(cluster, branch):
+    union = " UNION ALL ".join(branch.format(number) for number in range(2000))
+    sql = f"SELECT count(DISTINCT note) FROM ({union}) branches"
+    with cluster.connect(columnar="off") as pages, cluster.connect(columnar="prefer") as columnar:
+        for connection in [pages, columnar]:
+            connection.execute("SET jit = off")
+        assert measure_cpu_seconds(columnar, sql) < 1 + 8 * measure_cpu_seconds(pages, sql)
