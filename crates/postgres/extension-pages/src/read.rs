@@ -46,13 +46,15 @@ struct PageRequest {
 }
 
 fn find_request(queue: &VecDeque<PageRequest>, page: PageId, written_lsn: Lsn) -> Option<usize> {
-    let max_lsn = get_page_source().get_max_lsn();
+    let source = get_page_source();
+    let (max_lsn, resolves_visibility) = (source.get_max_lsn(), source.resolves_visibility());
     queue.iter().position(|request| {
         request.blocks.contains(&page.block)
             && request.fork == page.fork
             && request.lsn >= written_lsn
             && request.max_lsn <= max_lsn
-            && (request.max_lsn == max_lsn || !request.resolves_visibility)
+            && request.resolves_visibility == resolves_visibility
+            && (request.max_lsn == max_lsn || !resolves_visibility)
     })
 }
 

@@ -30,6 +30,11 @@ pub trait PageSource: Sync {
     /// Returns `None` if the fork does not exist.
     fn get_block_count(&self, fork: ForkId) -> Option<BlockNumber>;
 
+    /// Whether pages must have each tuple's visibility at `get_max_lsn` written into them.
+    fn resolves_visibility(&self) -> bool {
+        false
+    }
+
     /// Storage nodes serve the writer before readers.
     fn is_writer(&self) -> bool {
         false

@@ -2,7 +2,7 @@
 //!
 //! On the writer, locks keep such a plan valid. Here, another statement can move the view in between.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString, c_char};
 
 use foldhash::HashMap;
@@ -15,6 +15,13 @@ use crate::view;
 thread_local! {
     /// The creation time of each portal that has not been executed, and the LSN of its plan.
     static PORTALS: RefCell<HashMap<CString, (pg_sys::TimestampTz, Lsn)>> = RefCell::default();
+    /// The portal of the last Bind, until another statement begins or the session becomes idle.
+    static LAST_PORTAL: Cell<pg_sys::Portal> = const { Cell::new(std::ptr::null_mut()) };
+}
+
+/// Returns the portal whose Execute would continue the statement that its Bind began, or null.
+pub(crate) fn take_last_portal() -> pg_sys::Portal {
+    LAST_PORTAL.replace(std::ptr::null_mut())
 }
 
 fn list_relations(portal: &pg_sys::PortalData) -> Vec<pg_sys::Oid> {
@@ -43,7 +50,8 @@ fn list_relations(portal: &pg_sys::PortalData) -> Vec<pg_sys::Oid> {
 pub(crate) unsafe extern "C-unwind" fn record_bound_portal(name: *const c_char) {
     // SAFETY: `name` is a C string that names a portal.
     unsafe {
-        let portal = &*pg_sys::GetPortalByName(name);
+        LAST_PORTAL.set(pg_sys::GetPortalByName(name));
+        let portal = &*LAST_PORTAL.get();
         if portal.queryDesc.is_null() && !list_relations(portal).is_empty() {
             let (lsn, mut portals) = (view::get_view_lsn(), PORTALS.take());
             portals.retain(|other, _| !pg_sys::GetPortalByName(other.as_ptr()).is_null());

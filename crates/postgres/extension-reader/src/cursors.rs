@@ -290,7 +290,7 @@ pub(crate) unsafe fn check_query_start(query: *mut pg_sys::QueryDesc) {
 }
 
 /// Returns the text of the nodes of `plan`, in which a field has the form `:name value`.
-fn format_plan(plan: &pg_sys::PlannedStmt) -> String {
+pub(crate) fn format_plan(plan: &pg_sys::PlannedStmt) -> String {
     // SAFETY: each tree is a node or null, and its text is a new C string.
     let format_tree = |tree: *mut c_void| unsafe {
         let pointer = pg_sys::nodeToString(tree);

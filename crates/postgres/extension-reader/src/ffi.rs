@@ -121,6 +121,7 @@ unsafe extern "C" {
     pub(crate) static mut reader_hooks: *const ReaderHooks;
     pub(crate) static mut read_access_hook:
         Option<extern "C" fn(pg_sys::Oid, pg_sys::Oid, pg_sys::Oid) -> bool>;
+    pub(crate) static mut absent_role_hook: Option<extern "C" fn(pg_sys::Oid) -> bool>;
     pub(crate) static mut library_request_hook: Option<extern "C" fn(c_int)>;
 
     pub(crate) fn PostmasterIsAliveInternal() -> bool;

@@ -26,6 +26,7 @@ mod inherited_settings;
 mod invalidations;
 mod lookup_errors;
 mod open_relations;
+mod portal_functions;
 mod privileges;
 mod relation_maps;
 mod retention;

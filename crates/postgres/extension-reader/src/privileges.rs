@@ -22,6 +22,18 @@ const ROLE_CACHES: [SysCacheIdentifier::Type; 3] = [
     SysCacheIdentifier::PARAMETERACLOID,
 ];
 
+/// From `pg_authid_d.h`.
+const ROLE_PG_DATABASE_OWNER: u32 = 6171;
+
+/// A successful check of the grant on `lakeshared.as_of`.
+#[derive(Clone, Copy)]
+struct GrantApproval {
+    user: Oid,
+    fresh_lsn: Lsn,
+    /// Membership in `pg_database_owner` follows `pg_database`, and can confer the grant.
+    depends_on_database: bool,
+}
+
 #[derive(Clone, Copy)]
 struct Approval {
     user: Oid,
@@ -30,8 +42,9 @@ struct Approval {
 }
 
 thread_local! {
-    /// The last successful check of the grant on `lakeshared.as_of`.
-    static AS_OF_APPROVAL: Cell<Option<Approval>> = const { Cell::new(None) };
+    static GRANT_APPROVAL: Cell<Option<GrantApproval>> = const { Cell::new(None) };
+    /// The earlier LSN at which the current database was last found to exist.
+    static DATABASE_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
     /// The last comparison in which access had not narrowed.
     static SNAPSHOT_APPROVAL: Cell<Option<Approval>> = const { Cell::new(None) };
     /// The session user and the role when a statement last entered an earlier view.
@@ -68,12 +81,27 @@ pub(crate) fn is_superuser() -> bool {
     unsafe { pg_sys::superuser() }
 }
 
-fn are_roles_equal(first: Lsn, second: Lsn) -> bool {
+/// The bootstrap superuser is the only role that cannot lose `SUPERUSER`.
+pub(crate) fn can_lose_access() -> bool {
+    // SAFETY: the function reads the backend's own state.
+    unsafe { pg_sys::GetOuterUserId() != pg_sys::BOOTSTRAP_SUPERUSERID.into() }
+}
+
+pub(crate) fn is_unknown_role(role: Oid) -> bool {
+    // SAFETY: the caller is in a transaction.
+    unsafe { pg_sys::GetUserNameFromId(role, true).is_null() }
+}
+
+fn are_caches_equal(caches: &[SysCacheIdentifier::Type], first: Lsn, second: Lsn) -> bool {
     view::list_invalidations(first, second).is_some_and(|messages| {
         // SAFETY: the union consists of integers.
         let mut cache_ids = messages.iter().map(|message| unsafe { message.id });
-        !cache_ids.any(|id| u32::try_from(id).is_ok_and(|id| ROLE_CACHES.contains(&id)))
+        !cache_ids.any(|id| u32::try_from(id).is_ok_and(|id| caches.contains(&id)))
     })
+}
+
+fn are_roles_equal(first: Lsn, second: Lsn) -> bool {
+    are_caches_equal(&ROLE_CACHES, first, second)
 }
 
 fn get_identity() -> [Oid; 2] {
@@ -81,32 +109,63 @@ fn get_identity() -> [Oid; 2] {
     unsafe { [pg_sys::GetSessionUserId(), pg_sys::GetOuterUserId()] }
 }
 
+/// Raises an error unless the current role may read the past. It can move the view to `fresh_lsn`.
+pub(crate) fn check_as_of_grant(fresh_lsn: Lsn) {
+    // SAFETY: the function reads the backend's own state.
+    let user = unsafe { pg_sys::GetUserId() };
+    let is_current = |approval: &GrantApproval| {
+        let database_caches = [SysCacheIdentifier::DATABASEOID];
+        approval.user == user
+            && are_roles_equal(approval.fresh_lsn, fresh_lsn)
+            && (!approval.depends_on_database
+                || are_caches_equal(&database_caches, approval.fresh_lsn, fresh_lsn))
+    };
+    let depends_on_database = match GRANT_APPROVAL.get().filter(is_current) {
+        Some(approval) => approval.depends_on_database,
+        None => {
+            view::move_view(fresh_lsn);
+            check_parameter_grant(settings::AS_OF_NAME, user);
+            // SAFETY: the caller is in a transaction.
+            !is_superuser()
+                && unsafe { pg_sys::has_privs_of_role(user, ROLE_PG_DATABASE_OWNER.into()) }
+        }
+    };
+    GRANT_APPROVAL.set(Some(GrantApproval {
+        user,
+        fresh_lsn,
+        depends_on_database,
+    }));
+}
+
 /// Moves the view to `lsn`, which the user selected, or raises an error.
 pub(crate) fn move_to_earlier_view(lsn: Lsn, fresh_lsn: Lsn) {
     check_identity(fresh_lsn);
-    let approval = Approval::new(lsn, fresh_lsn);
-    let checked_lsn = approval.find_checked_lsn(AS_OF_APPROVAL.get());
-    let is_approved = checked_lsn.is_some_and(|lsn| are_roles_equal(lsn, fresh_lsn));
-    if !is_approved {
-        view::move_view(fresh_lsn);
-        check_parameter_grant(settings::AS_OF_NAME, approval.user);
-    }
+    check_as_of_grant(fresh_lsn);
     current_privileges::update_privileges(lsn, fresh_lsn);
     view::hold_earlier_history(lsn);
-    if !is_approved && !view::has_database_at(lsn) {
-        let message = format!("the current database did not exist at LSN {lsn}");
-        ereport!(ERROR, PgSqlErrorCode::ERRCODE_INVALID_CATALOG_NAME, message);
+    if DATABASE_LSN.get() != Some(lsn) && !is_selected_lsn(lsn) {
+        // The lookup needs the files that `pg_database` and its catalogs have in a readable view.
+        view::move_view(fresh_lsn);
+        if !view::has_database_at(lsn) {
+            let message = format!("the current database did not exist at LSN {lsn}");
+            ereport!(ERROR, PgSqlErrorCode::ERRCODE_INVALID_CATALOG_NAME, message);
+        }
     }
-    AS_OF_APPROVAL.set(Some(approval));
+    DATABASE_LSN.set(Some(lsn));
     SELECTED_LSNS.with_borrow_mut(|lsns| lsns.insert(lsn));
     AS_OF_IDENTITY.set(Some(get_identity()));
     view::move_view(lsn);
+    current_privileges::restrict_absent_role(lsn, fresh_lsn);
     temp_tables::check_oids_are_unique();
 }
 
 /// Tells whether a snapshot of this session at `lsn` was taken in an earlier view.
 pub(crate) fn is_selected_lsn(lsn: Lsn) -> bool {
     SELECTED_LSNS.with_borrow(|lsns| lsns.contains(&lsn))
+}
+
+pub(crate) fn has_selected_lsns() -> bool {
+    SELECTED_LSNS.with_borrow(|lsns| !lsns.is_empty())
 }
 
 pub(crate) fn clear_selected_lsns() {
@@ -130,11 +189,18 @@ pub(crate) fn check_parameter_grant(parameter: &CStr, user: Oid) {
     }
 }
 
+/// Tells whether the session has another identity than the one that was last checked.
+pub(crate) fn has_unchecked_identity() -> bool {
+    AS_OF_IDENTITY
+        .get()
+        .is_some_and(|other| other != get_identity())
+}
+
 /// Ends the session if `set_config` has used an earlier view to assume a role that the newest
 /// catalogs deny. An error would not do, because the setting is committed. It can move the view.
 pub(crate) fn check_identity(fresh_lsn: Lsn) {
     let identity @ [session_user, role] = get_identity();
-    if AS_OF_IDENTITY.get().is_none_or(|other| other == identity) {
+    if !has_unchecked_identity() {
         return;
     }
     view::move_view(fresh_lsn);
@@ -171,9 +237,7 @@ pub(crate) fn move_to_transaction_view(snapshot_lsn: Lsn, fresh_lsn: Lsn) {
 /// Compares the view with `fresh_lsn`, and moves it there.
 fn has_access_narrowed(fresh_lsn: Lsn) -> bool {
     // A role that is newer than the view has no facts to lose, and no memberships there.
-    // SAFETY: the caller is in a transaction.
-    let is_unknown = |role| unsafe { pg_sys::GetUserNameFromId(role, true).is_null() };
-    if get_identity().into_iter().any(is_unknown) {
+    if get_identity().into_iter().any(is_unknown_role) {
         view::move_view(fresh_lsn);
         return true;
     }

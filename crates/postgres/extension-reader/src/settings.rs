@@ -1,6 +1,7 @@
 //! The settings of readers. The writer defines them too, because all nodes share one configuration.
 
-use std::ffi::{CStr, CString, c_char, c_void};
+use std::cell::Cell;
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::time::Duration;
 
 use lakeshared_extension_pages::storage::ROUND_TRIP_COUNT;
@@ -17,6 +18,11 @@ static CURRENT_PRIVILEGES: GucSetting<bool> = GucSetting::<bool>::new(false);
 static AS_OF: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 static FRESHNESS_TIMEOUT_MILLIS: GucSetting<i32> = GucSetting::<i32>::new(10_000);
 static LAST_WAIT_MICROS: GucSetting<i32> = GucSetting::<i32>::new(0);
+
+thread_local! {
+    /// False while the session's initial settings, its time zone among them, can still change.
+    static IS_SESSION_STARTED: Cell<bool> = const { Cell::new(false) };
+}
 
 pub(crate) fn define_settings() {
     // SAFETY: the check hook has the signature that PostgreSQL expects, and raises no error.
@@ -86,7 +92,9 @@ unsafe extern "C-unwind" fn check_as_of(
         let code = PgSqlErrorCode::ERRCODE_INVALID_PARAMETER_VALUE;
         (code, c"The value must be an LSN, such as '0/16B3748', a timestamp or the name of a snapshot.")
     } else if is_supported {
-        if let Some(AsOf::Time(timestamp)) = as_of {
+        if let Some(AsOf::Time(timestamp)) = as_of
+            && (IS_SESSION_STARTED.get() || source >= pg_sys::GucSource::PGC_S_INTERACTIVE)
+        {
             // SAFETY: a check hook may replace the value with another from `guc_strdup`.
             unsafe {
                 let new_value =
@@ -108,6 +116,33 @@ unsafe extern "C-unwind" fn check_as_of(
         pg_sys::GUC_check_errdetail_string = detail.as_ptr().cast_mut();
     }
     false
+}
+
+/// Converts a time that the connection, its role or its database gives as `lakeshared.as_of`, now
+/// that `TimeZone` and `DateStyle` have their initial values. Only the first call has an effect.
+pub(crate) fn convert_initial_as_of() {
+    if IS_SESSION_STARTED.replace(true) {
+        return;
+    }
+    let (name, level) = (AS_OF_NAME.as_ptr(), PgLogLevel::FATAL as c_int);
+    // SAFETY: the setting exists, and its value is a C string. With the source of the value that
+    // `RESET` restores, the call replaces that value, and is not undone by a rollback.
+    unsafe {
+        let setting = &*pg_sys::find_option(name, false, false, level);
+        let value = CStr::from_ptr(pg_sys::GetConfigOptionResetString(name)).to_owned();
+        if !value.is_empty() {
+            pg_sys::set_config_option(
+                name,
+                value.as_ptr(),
+                setting.reset_scontext,
+                setting.reset_source,
+                pg_sys::GucAction::GUC_ACTION_SET,
+                true,
+                level,
+                false,
+            );
+        }
+    }
 }
 
 pub(crate) fn get_as_of() -> Option<CString> {

@@ -1,4 +1,8 @@
 //! The choice of a view for each statement.
+//!
+//! **Invariant:** a query starts only after its statement has checked freshness, the session's
+//! identity and revocations. A statement that needs no writer, such as `FETCH`, makes those checks
+//! only if its portal is expected to start queries. [`check_late_query`] covers any other query.
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString, c_char, c_int};
@@ -11,14 +15,14 @@ use pgrx::pg_sys::{NodeTag, TransactionId, XLogRecPtr};
 use pgrx::prelude::*;
 
 use crate::as_of::AsOf;
-use crate::bound_portals::check_bound_portal;
+use crate::bound_portals::{check_bound_portal, take_last_portal};
 use crate::held_cursors::HeldCursor;
 use crate::shared::get_shared;
 use crate::storage_wait::{find_leader_number, set_needs_freshness, wait_for_storage};
 use crate::unguarded::{self, run_guarded};
 use crate::{
-    current_privileges, cursors, freshness, held_cursors, index_prefetch, privileges, settings,
-    toast, view,
+    current_privileges, cursors, freshness, held_cursors, index_prefetch, portal_functions,
+    privileges, settings, toast, view,
 };
 
 /// A new session waits this long for the handshakes that would otherwise delay its first lookup.
@@ -35,6 +39,12 @@ thread_local! {
     static HAS_BEGUN_STATEMENT: Cell<bool> = const { Cell::new(false) };
     /// The view's LSN before a fetch from a `WITH HOLD` cursor moved it. Its history is held.
     static SAVED_VIEW_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
+    /// Whether the current statement has made the checks that a query needs.
+    static IS_ACCESS_CHECKED: Cell<bool> = const { Cell::new(false) };
+    /// The fresh LSN of the last statement that made them.
+    static CHECKED_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
+    /// Whether a statement of the current transaction block has read at an earlier LSN.
+    static HAS_READ_PAST: Cell<bool> = const { Cell::new(false) };
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -117,6 +127,9 @@ pub(crate) extern "C-unwind" fn begin_session() {
 #[pg_guard]
 pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::Node) {
     HAS_BEGUN_STATEMENT.set(true);
+    IS_ACCESS_CHECKED.set(false);
+    take_last_portal();
+    settings::convert_initial_as_of();
     // SAFETY: PostgreSQL passes a raw parse tree or null. The rest reads the backend's own state.
     let (kind, is_repeatable, has_fixed_snapshot) = unsafe {
         if pg_sys::IsAbortedTransactionBlockState() {
@@ -159,86 +172,220 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
     // SAFETY: the tag identifies the node's type.
     unsafe {
         if pgrx::is_a(statement, NodeTag::T_FetchStmt) {
-            resume_portal((*statement.cast::<pg_sys::FetchStmt>()).portalname);
+            resume_cursor((*statement.cast::<pg_sys::FetchStmt>()).portalname, false);
         } else if pgrx::is_a(statement, NodeTag::T_DeclareCursorStmt) {
             wait_for_storage(view::get_view_lsn());
-        }
-    }
-}
-
-/// Leaves an earlier view for a cursor with newer rows, to which its privileges must not apply.
-#[pg_guard]
-pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
-    // SAFETY: `name` is a C string.
-    let (portal_lsn, held_cursor) = unsafe {
-        let portal = pg_sys::GetPortalByName(name);
-        (
-            cursors::get_portal_lsn(portal),
-            held_cursors::find_cursor(find_fetched_portal(portal).unwrap_or(portal)),
-        )
-    };
-    // A fetch must work without a writer, so it checks privileges at the replay LSN.
-    let replay_lsn = get_shared().positions.replay_lsn.get_lsn();
-    if let Some(lsn) = portal_lsn {
-        // SAFETY: `name` is a C string. Drivers name the portals that they suspend.
-        let is_named = unsafe { *name } != 0;
-        if is_named {
-            set_needs_freshness(false);
-        }
-        restore_saved_view();
-        // SAFETY: this reads the backend's own state.
-        if unsafe { pg_sys::XactIsoLevel } < pg_sys::XACT_REPEATABLE_READ as c_int {
-            // A cursor keeps its LSN, whatever the setting has become.
-            VIEW_AS_OF.set(settings::get_as_of());
-        }
-        if lsn > view::get_view_lsn() {
-            privileges::check_identity(replay_lsn);
-        }
-        // It also completes a move that an error interrupted.
-        let view_lsn = lsn.max(view::get_view_lsn());
-        match IS_VIEW_EARLIER.get() && privileges::is_selected_lsn(view_lsn) {
-            true => privileges::move_to_earlier_view(view_lsn, replay_lsn),
-            false => view::move_view(view_lsn),
-        }
-        // SAFETY: `name` is a C string. A conflict in a move closes the unnamed portal.
-        if unsafe { pg_sys::GetPortalByName(name) }.is_null() {
-            let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
-            ereport!(
-                ERROR,
-                code,
-                "a relation of the portal was dropped or rewritten"
-            );
-        }
-        // SAFETY: the portal exists, and has an LSN.
-        unsafe { cursors::check_portal_types(pg_sys::GetPortalByName(name)) };
-        if is_named {
-            wait_for_storage(lsn);
-        }
-    } else if let Some(cursor) = held_cursor {
-        set_needs_freshness(false);
-        use_held_cursor_view(cursor, replay_lsn);
-    } else {
-        // SAFETY: the first function reads the backend's own state, and `name` is a C string.
-        unsafe {
-            if !pg_sys::IsAbortedTransactionBlockState() {
-                restore_saved_view();
-                check_bound_portal(name);
+        } else if pgrx::is_a(statement, NodeTag::T_TransactionStmt)
+            && (*statement.cast::<pg_sys::TransactionStmt>()).kind
+                == pg_sys::TransactionStmtKind::TRANS_STMT_COMMIT
+        {
+            for name in portal_functions::list_holdable_cursors() {
+                let portal = pg_sys::GetPortalByName(name.as_ptr());
+                if let Some(lsn) = cursors::get_portal_lsn(portal)
+                    && needs_access_check(portal)
+                {
+                    check_portal_access(lsn);
+                }
             }
         }
     }
 }
 
-/// Returns the cursor, or null, if `portal` is a bound `FETCH`. Other statements can have followed Bind.
+/// Prepares an Execute message.
+#[pg_guard]
+pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
+    // SAFETY: `name` is a C string that names a portal. Its list of statements is not freed.
+    unsafe {
+        let portal = pg_sys::GetPortalByName(name);
+        let follows_bind = take_last_portal() == portal;
+        let statements = pgrx::PgList::<pg_sys::PlannedStmt>::from_pg((*portal).stmts);
+        let command = (statements.head()).map_or(std::ptr::null_mut(), |plan| (*plan).utilityStmt);
+        // A write or a utility command takes its snapshot now.
+        if (*portal).queryDesc.is_null() && (*portal).holdStore.is_null() {
+            // The parameters of any statement are converted in the view of a query.
+            let has_query_view = !(*portal).portalParams.is_null()
+                && classify_statement(command, false) != StatementKind::Query;
+            if !follows_bind || has_query_view {
+                begin_statement(command);
+            }
+            if !pg_sys::IsAbortedTransactionBlockState() {
+                check_bound_portal(name);
+            }
+        } else if pgrx::is_a(command, NodeTag::T_FetchStmt) {
+            // The portal has stored the rows that it fetched.
+            let cursor_name = (*command.cast::<pg_sys::FetchStmt>()).portalname;
+            resume_stored_rows(pg_sys::GetPortalByName(cursor_name));
+        } else {
+            IS_ACCESS_CHECKED.set(IS_ACCESS_CHECKED.get() && follows_bind);
+            resume_cursor(name, follows_bind);
+        }
+    }
+}
+
+/// Leaves an earlier view for a cursor with newer rows, to which its privileges must not apply.
 ///
 /// # Safety
+/// `name` must be a C string.
+unsafe fn resume_cursor(name: *const c_char, follows_bind: bool) {
+    // SAFETY: the caller's guarantee. Drivers name the portals that they suspend.
+    let (portal, is_named) = unsafe { (pg_sys::GetPortalByName(name), *name != 0) };
+    // SAFETY: the portal is null or exists.
+    let Some(lsn) = (unsafe { cursors::get_portal_lsn(portal) }) else {
+        // SAFETY: the same.
+        return unsafe { resume_stored_rows(portal) };
+    };
+    if is_named {
+        set_needs_freshness(false);
+    }
+    restore_saved_view();
+    // SAFETY: the portal has an LSN, so its query has started.
+    if !follows_bind && unsafe { needs_access_check(portal) } {
+        check_portal_access(lsn);
+    } else {
+        use_portal_view(lsn);
+    }
+    // SAFETY: `name` is a C string. A conflict in a move closes the unnamed portal.
+    if unsafe { pg_sys::GetPortalByName(name) }.is_null() {
+        let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
+        ereport!(
+            ERROR,
+            code,
+            "a relation of the portal was dropped or rewritten"
+        );
+    }
+    // SAFETY: the portal exists, and has an LSN.
+    unsafe { cursors::check_portal_types(pg_sys::GetPortalByName(name)) };
+    if is_named {
+        wait_for_storage(lsn);
+    }
+}
+
+fn is_repeatable_read() -> bool {
+    // SAFETY: this reads the backend's own state.
+    unsafe { pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as c_int }
+}
+
+/// Selects the view for a portal at `lsn` that starts no query. It must work without a writer, so it
+/// checks privileges at the replay LSN.
+fn use_portal_view(lsn: Lsn) {
+    let replay_lsn = get_shared().positions.replay_lsn.get_lsn();
+    if !is_repeatable_read() {
+        // A cursor keeps its LSN, whatever the setting has become.
+        VIEW_AS_OF.set(settings::get_as_of());
+    }
+    if lsn > view::get_view_lsn() {
+        privileges::check_identity(replay_lsn);
+    }
+    // It also completes a move that an error interrupted.
+    let view_lsn = lsn.max(view::get_view_lsn());
+    if IS_VIEW_EARLIER.get() && privileges::is_selected_lsn(view_lsn) {
+        return privileges::move_to_earlier_view(view_lsn, replay_lsn);
+    }
+    view::move_view(view_lsn);
+    if privileges::is_selected_lsn(lsn) {
+        privileges::check_as_of_grant(replay_lsn);
+    }
+}
+
+fn is_access_revocable() -> bool {
+    privileges::can_lose_access() || privileges::has_unchecked_identity()
+}
+
+/// Tells whether `portal` needs [`check_portal_access`].
+///
+/// # Safety
+/// The portal's query must have been started.
+unsafe fn needs_access_check(portal: pg_sys::Portal) -> bool {
+    // SAFETY: the caller's guarantee.
+    is_access_revocable() && unsafe { portal_functions::can_start_queries(portal) }
+}
+
+/// Selects the view for the queries of a portal at `lsn`, with the checks of a new statement.
+fn check_portal_access(lsn: Lsn) {
+    if is_repeatable_read() {
+        return continue_transaction();
+    }
+    set_needs_freshness(true);
+    let fresh_lsn = freshness::wait_for_fresh_lsn();
+    VIEW_AS_OF.set(settings::get_as_of());
+    if privileges::is_selected_lsn(lsn) {
+        IS_VIEW_EARLIER.set(true);
+        privileges::move_to_earlier_view(lsn, fresh_lsn);
+    } else {
+        privileges::check_identity(fresh_lsn);
+        let is_earlier = privileges::is_selected_lsn(view::get_view_lsn());
+        let view_lsn = if is_earlier {
+            lsn
+        } else {
+            lsn.max(view::get_view_lsn())
+        };
+        IS_VIEW_EARLIER.set(false);
+        current_privileges::revoke_privileges();
+        view::move_view(view_lsn);
+        privileges::move_to_transaction_view(view_lsn, fresh_lsn);
+    }
+    record_access_check(fresh_lsn);
+    set_needs_freshness(false);
+}
+
+fn record_access_check(fresh_lsn: Lsn) {
+    IS_ACCESS_CHECKED.set(true);
+    CHECKED_LSN.set(fresh_lsn);
+}
+
+/// Refuses a query that a portal starts with other privileges than a new statement would have. The
+/// view cannot move inside a statement.
+///
+/// # Safety
+/// `query` must be the argument of `ExecutorStart`.
+unsafe fn check_late_query(query: *mut pg_sys::QueryDesc) {
+    // SAFETY: the caller's guarantee. The active portal exists.
+    let (is_restart, snapshot_lsn) = unsafe {
+        (
+            (pg_sys::ActivePortal.as_ref()).is_some_and(|portal| portal.queryDesc == query),
+            (*query).snapshot.as_ref().map(|snapshot| Lsn(snapshot.lsn)),
+        )
+    };
+    if is_restart || !is_access_revocable() {
+        return;
+    }
+    let view_lsn = view::get_view_lsn();
+    if let Some(lsn) = snapshot_lsn
+        && privileges::is_selected_lsn(lsn)
+        && lsn < view_lsn
+    {
+        ereport!(
+            ERROR,
+            PgSqlErrorCode::ERRCODE_ACTIVE_SQL_TRANSACTION,
+            format!("a cursor of the earlier LSN {lsn} cannot start a query at LSN {view_lsn}"),
+            "Use a top-level FETCH."
+        );
+    }
+    if !IS_ACCESS_CHECKED.get() {
+        let fresh_lsn = freshness::wait_for_fresh_lsn();
+        if privileges::has_unchecked_identity()
+            || !view::are_catalogs_equal(CHECKED_LSN.get(), fresh_lsn)
+        {
+            ereport!(
+                ERROR,
+                PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
+                "a cursor cannot start a query, because its privileges may have changed"
+            );
+        }
+        record_access_check(fresh_lsn);
+    }
+}
+
+/// # Safety
 /// `portal` must be null or an existing portal.
-unsafe fn find_fetched_portal(portal: pg_sys::Portal) -> Option<pg_sys::Portal> {
-    // SAFETY: the caller's guarantee. The list is not freed, and the tag identifies the node's type.
-    unsafe {
-        let statements = pgrx::PgList::<pg_sys::PlannedStmt>::from_pg(portal.as_ref()?.stmts);
-        let command = (*statements.head()?).utilityStmt;
-        pgrx::is_a(command, NodeTag::T_FetchStmt)
-            .then(|| pg_sys::GetPortalByName((*command.cast::<pg_sys::FetchStmt>()).portalname))
+unsafe fn resume_stored_rows(portal: pg_sys::Portal) {
+    // SAFETY: the caller's guarantee.
+    match unsafe { held_cursors::find_cursor(portal) } {
+        Some(cursor) => {
+            set_needs_freshness(false);
+            use_held_cursor_view(cursor, get_shared().positions.replay_lsn.get_lsn());
+        }
+        None => restore_saved_view(),
     }
 }
 
@@ -288,16 +435,17 @@ fn continue_transaction() {
     let snapshot_lsn = Lsn(unsafe { (*pg_sys::GetTransactionSnapshot()).lsn });
     // It completes a move that an error interrupted.
     view::move_view(view::get_view_lsn());
-    let is_superuser = privileges::is_superuser();
-    set_needs_freshness(!is_superuser);
-    let fresh_lsn = match is_superuser {
-        true => freshness::wait_for_newest_known_lsn(),
-        false => freshness::wait_for_fresh_lsn(),
+    let needs_freshness = is_access_revocable();
+    set_needs_freshness(needs_freshness);
+    let fresh_lsn = match needs_freshness {
+        true => freshness::wait_for_fresh_lsn(),
+        false => freshness::wait_for_newest_known_lsn(),
     };
     match IS_VIEW_EARLIER.get() {
         true => privileges::move_to_earlier_view(snapshot_lsn, fresh_lsn),
         false => privileges::move_to_transaction_view(snapshot_lsn, fresh_lsn),
     }
+    record_access_check(fresh_lsn);
     set_needs_freshness(false);
 }
 
@@ -316,7 +464,8 @@ fn begin_query() {
     let fresh_lsn = freshness::wait_for_fresh_lsn();
     settings::record_freshness_wait(start_time.elapsed());
     let Some(lsn) = as_of_lsn else {
-        return use_current_view(fresh_lsn);
+        use_current_view(fresh_lsn);
+        return record_access_check(fresh_lsn);
     };
     if lsn > fresh_lsn {
         ereport!(
@@ -330,6 +479,7 @@ fn begin_query() {
     VIEW_AS_OF.set(settings::get_as_of());
     IS_VIEW_EARLIER.set(true);
     privileges::move_to_earlier_view(lsn, fresh_lsn);
+    record_access_check(fresh_lsn);
 }
 
 /// A query must not silently run at another position than the setting shows.
@@ -346,11 +496,19 @@ fn check_as_of_is_unchanged() {
 
 #[pg_guard]
 pub(crate) extern "C-unwind" fn enter_idle_state() {
-    if !view::has_snapshot() {
-        SAVED_VIEW_LSN.set(None);
-        privileges::clear_selected_lsns();
-        toast::clear_source_lsns();
-        view::release_hold();
+    take_last_portal();
+    // SAFETY: this reads the backend's own state.
+    let is_in_block = unsafe { pg_sys::IsTransactionBlock() };
+    if view::has_snapshot() {
+        return;
+    }
+    HAS_READ_PAST.set(is_in_block && (HAS_READ_PAST.get() || privileges::has_selected_lsns()));
+    SAVED_VIEW_LSN.set(None);
+    privileges::clear_selected_lsns();
+    toast::clear_source_lsns();
+    match HAS_READ_PAST.get() {
+        true => view::suspend_hold(),
+        false => view::release_hold(),
     }
 }
 
@@ -393,7 +551,9 @@ unsafe extern "C-unwind" fn start_executor(query: *mut pg_sys::QueryDesc, flags:
             let is_internal = privileges::is_check_running() || pg_sys::InNoForceRLSOperation();
             if HAS_BEGUN_STATEMENT.get() && !is_internal {
                 check_as_of_is_unchanged();
+                check_late_query(query);
             }
+            portal_functions::record_holdable_cursor();
             cursors::check_query_start(query);
         });
         let hook = PREVIOUS_EXECUTOR_HOOK.get().copied().flatten();

@@ -69,8 +69,12 @@ impl PageSource for SnapshotPages {
         ReadPosition {
             min_lsn: written_lsn,
             max_lsn: get_read_lsn(),
-            resolves_visibility: view::is_archived(get_read_lsn()),
+            resolves_visibility: self.resolves_visibility(),
         }
+    }
+
+    fn resolves_visibility(&self) -> bool {
+        view::is_archived(get_read_lsn())
     }
 
     fn get_block_count(&self, fork: ForkId) -> Option<BlockNumber> {
@@ -110,9 +114,8 @@ impl PageSource for SnapshotPages {
         let page = to_fork_id(locator, tag.forkNum).with_block(tag.blockNum);
         let relation = page.fork.relation;
         let hash = FixedState::default().hash_one((relation.tablespace, relation.database));
-        let key = hash.wrapping_add(
-            self.get_page_lsn(page).0 | u64::from(view::is_archived(get_read_lsn())) << 63,
-        );
+        let key = hash
+            .wrapping_add(self.get_page_lsn(page).0 | u64::from(self.resolves_visibility()) << 63);
         (tag.spcOid, tag.dbOid) = (((key >> 32) as u32).into(), (key as u32).into());
     }
 }

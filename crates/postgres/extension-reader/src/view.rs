@@ -26,6 +26,8 @@ thread_local! {
     static HELD_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
     /// The value of this backend's archive slot.
     static ARCHIVE_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
+    /// Set while the archive slot is kept only for later statements of the transaction.
+    static IS_HOLD_SUSPENDED: Cell<bool> = const { Cell::new(false) };
     /// Set if an error interrupted a move, after which caches can hold entries of either LSN.
     static ARE_CACHES_STALE: Cell<bool> = const { Cell::new(false) };
 }
@@ -46,8 +48,9 @@ pub(crate) fn get_view_lsn() -> Lsn {
     lsn
 }
 
+/// Tells whether the view has been used since the session was last idle without a snapshot.
 pub(crate) fn has_hold() -> bool {
-    HELD_LSN.get().or(ARCHIVE_LSN.get()).is_some()
+    HELD_LSN.get().or(ARCHIVE_LSN.get()).is_some() && !IS_HOLD_SUSPENDED.get()
 }
 
 /// Returns whether the reader lacks the transaction status of `lsn`, whose history must be held.
@@ -66,6 +69,7 @@ pub(crate) fn has_snapshot() -> bool {
 
 /// Keeps the history from `lsn` on, as far as it still exists.
 pub(crate) fn hold_history(lsn: Lsn) {
+    IS_HOLD_SUSPENDED.set(false);
     let (previous_lsn, floor) = (HELD_LSN.get(), &get_shared().positions.history_floor);
     if previous_lsn.is_some_and(|held_lsn| held_lsn <= lsn) {
         return;
@@ -129,6 +133,13 @@ fn set_archive_hold(lsn: Option<Lsn>) {
         let slot = get_shared().get_archive_slot(unsafe { pg_sys::MyProcNumber });
         slot.store(lsn.unwrap_or(Lsn::INVALID).0, SeqCst);
     }
+}
+
+/// Like [`release_hold`], but the archives stay, which makes no manifest grow.
+pub(crate) fn suspend_hold() {
+    set_archive_hold(HELD_LSN.get().into_iter().chain(ARCHIVE_LSN.get()).min());
+    set_hold(None);
+    IS_HOLD_SUSPENDED.set(true);
 }
 
 pub(crate) fn release_hold() {
