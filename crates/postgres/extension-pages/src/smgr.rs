@@ -86,6 +86,10 @@ unsafe extern "C-unwind" fn create_relation(relation: SMgrRelation, persistence:
         if is_local {
             ffi::mdcreate(relation, fork_number, false);
         } else {
+            // No file keeps a concurrent DROP TABLESPACE from succeeding, so a lock must.
+            if id.tablespace >= pg_sys::FirstNormalObjectId {
+                pg_sys::shdepLockAndCheckObject(pg_sys::TableSpaceRelationId, id.tablespace.into());
+            }
             // DROP DATABASE logs the removal from those tablespaces that have this directory.
             pg_sys::TablespaceCreateDbspace(id.tablespace.into(), id.database.into(), false);
         }
