@@ -1,5 +1,6 @@
 //! A backend's connections to scan nodes.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::os::fd::AsFd;
 use std::sync::OnceLock;
@@ -8,7 +9,8 @@ use std::time::{Duration, Instant};
 use lakeshared_config::{ClusterConfig, NodeConfig};
 use lakeshared_net::{Connection, Connector, NetError};
 use lakeshared_plan::{
-    Plan, Query, ResultBatch, SCAN_SERVICE, ScanError, ScanRequest, ScanResponse, ScanStatistics,
+    CacheUse, Plan, Query, ResultBatch, SCAN_SERVICE, ScanError, ScanRequest, ScanResponse,
+    ScanStatistics,
 };
 use lakeshared_types::failover::{MAX_SILENCE, RESPONSE_TIMEOUT};
 use nix::poll::{PollFd, PollFlags, poll};
@@ -87,6 +89,17 @@ fn is_blocking_plan(plan: &Plan) -> bool {
     }
 }
 
+/// Returns `request` in a form that a node with the protocol `version` can decode.
+fn convert_request(request: &ScanRequest, version: u32) -> Cow<'_, ScanRequest> {
+    let mut request = Cow::Borrowed(request);
+    if version < CacheUse::MIN_PROTOCOL_VERSION
+        && let ScanRequest::Execute(query) | ScanRequest::Offer(query) = request.to_mut()
+    {
+        query.cache_use = CacheUse::Off;
+    }
+    request
+}
+
 /// Returns the first response other than a heartbeat. `timeout` bounds the node's silence.
 fn send_request(
     node: &ScanNode,
@@ -96,7 +109,8 @@ fn send_request(
     let _registration = node.register_wait();
     let send_on = |connection, is_new| {
         let mut connection = NodeConnection::new(node.clone(), connection);
-        connection.connection.sender.send(request)?;
+        let version = connection.connection.get_protocol_version();
+        (connection.connection.sender).send(&*convert_request(request, version))?;
         if is_new {
             connect_to_other_nodes(&connection);
         }

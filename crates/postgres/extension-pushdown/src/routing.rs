@@ -166,7 +166,7 @@ impl Affinity {
     pub fn from_query(query: &Query) -> Option<Affinity> {
         let has_aggregation =
             (query.plan.list_operators()).any(|plan| matches!(plan, Plan::Aggregate { .. }));
-        (query.uses_aggregate_cache && has_aggregation).then(|| {
+        (query.cache_use.is_on() && has_aggregation).then(|| {
             let columns = query.plan.list_scans().flat_map(|scan| &scan.columns);
             Affinity {
                 column_hash: hash_value(BTreeSet::from_iter(
@@ -202,6 +202,6 @@ impl Affinity {
 }
 
 /// All servers compute the same result.
-fn hash_value(value: impl Hash) -> u64 {
+pub fn hash_value(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }

@@ -44,7 +44,7 @@ pub use postgres_function::{
     ProgramBody,
 };
 pub use protocol::{
-    DatumColumn, Query, ResultBatch, SCAN_SERVICE, ScanError, ScanRequest, ScanResponse,
+    CacheUse, DatumColumn, Query, ResultBatch, SCAN_SERVICE, ScanError, ScanRequest, ScanResponse,
     ScanStatistics, TierBytes,
 };
 pub use row_error::{ErrorFunction, UNMASKABLE_SQLSTATE};

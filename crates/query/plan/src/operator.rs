@@ -38,6 +38,10 @@ pub struct TableScan {
     /// Only the engine sets this.
     pub changes: Option<ChangeSelection>,
     pub estimates: TableEstimates,
+    /// Identifies all columns of the table, so that no cached state has a column of another definition.
+    /// [`crate::CacheUse`] carries it to the coordinator.
+    #[serde(skip)]
+    pub definition_hash: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -3,7 +3,9 @@
 //! A connection runs one query at a time. The response is any number of batches and then `Done` or
 //! `Failed`. Closing the connection cancels the query. Any scan node can coordinate.
 
-use lakeshared_types::{Lsn, PanicError, Service};
+use std::collections::HashMap;
+
+use lakeshared_types::{Lsn, PanicError, RelationId, Service};
 use serde::{Deserialize, Serialize};
 
 use crate::{CacheOutcome, Plan, QueryOrigin};
@@ -11,7 +13,7 @@ use crate::{CacheOutcome, Plan, QueryOrigin};
 pub const SCAN_SERVICE: Service = Service {
     name: "scan",
     min_version: 7,
-    version: 7,
+    version: 8,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,8 +23,71 @@ pub struct Query {
     pub text: String,
     pub lsn: Lsn,
     pub plan: Plan,
-    /// `lakeshared.aggregate_cache`.
-    pub uses_aggregate_cache: bool,
+    pub cache_use: CacheUse,
+}
+
+/// Whether a query uses the aggregate cache. Protocol version 7 has a `bool` in its place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CacheUse {
+    Off,
+    /// Version 7's `true`. Without the fields of `On`, no state is safe, so it acts like `Off`.
+    Unscoped,
+    On {
+        /// Whether a row policy or a security barrier hides rows of the plan's tables.
+        has_hidden_rows: bool,
+        /// The `definition_hash` of each of the plan's scans.
+        definition_hashes: Vec<u64>,
+    },
+}
+
+impl CacheUse {
+    /// The first protocol version that has [`CacheUse::On`].
+    pub const MIN_PROTOCOL_VERSION: u32 = 8;
+
+    pub fn from_plan(plan: &Plan, has_hidden_rows: bool) -> CacheUse {
+        CacheUse::On {
+            has_hidden_rows,
+            definition_hashes: plan.list_scans().map(|scan| scan.definition_hash).collect(),
+        }
+    }
+
+    pub fn is_on(&self) -> bool {
+        matches!(self, CacheUse::On { .. })
+    }
+
+    pub fn has_hidden_rows(&self) -> bool {
+        matches!(
+            self,
+            CacheUse::On {
+                has_hidden_rows: true,
+                ..
+            }
+        )
+    }
+}
+
+impl Query {
+    /// Returns the plan with the `definition_hash` of each scan, which its encoding omits.
+    pub fn restore_plan(&self) -> Plan {
+        fn set_hashes(plan: &mut Plan, hashes: &HashMap<RelationId, u64>) {
+            if let Plan::Scan(scan) = plan {
+                scan.definition_hash = hashes.get(&scan.relation).copied().unwrap_or(0);
+            }
+            for input in plan.list_inputs_mut() {
+                set_hashes(input, hashes);
+            }
+        }
+        let mut plan = self.plan.clone();
+        if let CacheUse::On {
+            definition_hashes, ..
+        } = &self.cache_use
+        {
+            let relations = self.plan.list_scans().map(|scan| scan.relation);
+            let hashes = relations.zip(definition_hashes.iter().copied()).collect();
+            set_hashes(&mut plan, &hashes);
+        }
+        plan
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

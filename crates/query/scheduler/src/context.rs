@@ -93,12 +93,24 @@ impl ExecutionContext {
     /// Returns the ticket for a fragment of this query on another node.
     pub fn get_ticket(&self) -> QueryTicket {
         let usage = self.get_usage();
+        let mut origin = usage.origin.clone();
+        origin.limits.max_cpu_time = usage.get_max_cpu_time();
         QueryTicket {
-            origin: usage.origin.clone(),
+            origin,
             age: usage.arrival_time.elapsed(),
             cpu_time: usage.get_cpu_time(),
             expected_cpu_time: usage.get_expected_time(),
         }
+    }
+
+    /// Calls `run` for optional work, which fails with `Overloaded` once it has used `budget` on all
+    /// nodes. The time of failed work does not count against the role's limit.
+    pub fn run_with_cpu_budget<T>(
+        &self,
+        budget: Duration,
+        run: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        self.get_usage().run_with_cpu_budget(budget, run)
     }
 
     /// Makes this the context of a query's coordinator. `expected_cpu_time` is what similar queries

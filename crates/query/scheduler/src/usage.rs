@@ -18,6 +18,8 @@ const RUNNING_ITEM_PROGRESS: f64 = 0.125;
 /// The expected time counts up to this multiple of the measured and projected time, because a query
 /// can be far more selective than the earlier ones of its shape.
 const MAX_EXPECTATION_FACTOR: u64 = 64;
+/// Failed optional work raises a CPU limit by at most this multiple of it.
+const MAX_REFUND_FACTOR: u32 = 2;
 /// The node logs the memory shortage of a query that has taken this long.
 const SLOW_QUERY_DURATION: Duration = Duration::from_secs(1);
 
@@ -53,6 +55,10 @@ pub struct QueryUsage {
     /// Projected for the running job.
     remaining_nanos: AtomicU64,
     expected_nanos: AtomicU64,
+    /// The CPU time at which the optional work that is in progress must end, or `u64::MAX`.
+    budget_end_nanos: AtomicU64,
+    /// The CPU time of failed optional work, by which the role's limit is raised.
+    refunded_nanos: AtomicU64,
     /// Set from the start of the query's first slice on the pool.
     pub has_started: AtomicBool,
     /// Set from the end of that slice.
@@ -79,6 +85,8 @@ impl QueryUsage {
             remote_nanos: AtomicU64::new(ticket.cpu_time.as_nanos() as u64),
             remaining_nanos: AtomicU64::new(0),
             expected_nanos: AtomicU64::new(ticket.expected_cpu_time.as_nanos() as u64),
+            budget_end_nanos: AtomicU64::new(u64::MAX),
+            refunded_nanos: AtomicU64::new(0),
             has_started: AtomicBool::new(false),
             has_projection: AtomicBool::new(false),
         })
@@ -157,12 +165,52 @@ impl QueryUsage {
         if self.is_cancelled.load(Relaxed) {
             return Err(ScanError::Cancelled);
         }
-        match self.origin.limits.max_cpu_time {
-            Some(limit) if self.get_cpu_time() > limit => Err(ScanError::Overloaded(format!(
-                "the query has exceeded lakeshared.scan_cpu_limit, which is {limit:?}"
-            ))),
-            _ => Ok(()),
+        if self
+            .get_max_cpu_time()
+            .is_none_or(|limit| self.get_cpu_time() <= limit)
+        {
+            return Ok(());
         }
+        Err(ScanError::Overloaded(
+            match self.origin.limits.max_cpu_time {
+                Some(limit) => {
+                    format!("the query has exceeded lakeshared.scan_cpu_limit, which is {limit:?}")
+                }
+                None => "the work has exceeded its CPU budget".to_owned(),
+            },
+        ))
+    }
+
+    /// Returns the CPU time beyond which the current work fails.
+    pub fn get_max_cpu_time(&self) -> Option<Duration> {
+        let budget_end = Some(self.budget_end_nanos.load(Relaxed)).filter(|&end| end < u64::MAX);
+        let refund = Duration::from_nanos(self.refunded_nanos.load(Relaxed));
+        let role_limit = (self.origin.limits.max_cpu_time)
+            .map(|limit| limit + refund.min(limit * MAX_REFUND_FACTOR));
+        (budget_end
+            .map(Duration::from_nanos)
+            .into_iter()
+            .chain(role_limit))
+        .min()
+    }
+
+    /// See [`crate::ExecutionContext::run_with_cpu_budget`].
+    pub fn run_with_cpu_budget<T>(
+        &self,
+        budget: Duration,
+        run: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let start_time = self.get_cpu_time();
+        let end_nanos = u64::try_from(start_time.saturating_add(budget).as_nanos());
+        let outer_end_nanos =
+            (self.budget_end_nanos).fetch_min(end_nanos.unwrap_or(u64::MAX), Relaxed);
+        let result = run();
+        self.budget_end_nanos.store(outer_end_nanos, Relaxed);
+        if result.is_err() {
+            let cpu_time = self.get_cpu_time().saturating_sub(start_time);
+            (self.refunded_nanos).fetch_add(cpu_time.as_nanos() as u64, Relaxed);
+        }
+        result
     }
 }
 

@@ -80,6 +80,7 @@ pub fn describe_table_scan(
             .then(|| find_toast_relations(&relation))
             .flatten(),
         changes: None,
+        definition_hash: crate::routing::hash_value(&table.columns),
         estimates: read_estimates(&relation, &columns),
         columns,
     }

@@ -37,6 +37,7 @@ pub fn create_policy() -> CachePolicy {
         lifting_time_per_group: Duration::ZERO,
         max_foreground_time: Duration::MAX,
         min_time_limit: Duration::from_secs(3600),
+        min_time_budget: Duration::from_secs(3600),
         ..CachePolicy::default()
     }
 }

@@ -115,6 +115,7 @@ pub fn create_scan(
         descriptor: descriptor.clone(),
     };
     Plan::Scan(TableScan {
+        definition_hash: 0,
         toast: None,
         changes: None,
         estimates: Default::default(),

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use lakeshared_engine::{StateRequest, coordinate_query};
-use lakeshared_plan::{Query, QueryId, QueryOrigin, QueryTicket, RoleLimits};
+use lakeshared_plan::{CacheUse, Query, QueryId, QueryOrigin, QueryTicket, RoleLimits};
 use lakeshared_types::{Lsn, catch_panic};
 
 use super::QueryServer;
@@ -38,6 +38,7 @@ impl QueryServer {
             },
             limits: RoleLimits {
                 share: COMPUTATION_SHARE,
+                max_cpu_time: Some(request.max_cpu_time),
                 ..*limits
             },
             ..QueryOrigin::default()
@@ -57,7 +58,7 @@ impl QueryServer {
             plan: request.plan.clone(),
             text: String::new(),
             lsn,
-            uses_aggregate_cache: true,
+            cache_use: CacheUse::from_plan(&request.plan, request.has_hidden_rows),
         };
         let server = self.clone();
         let mut computation = (self.session_runtime)

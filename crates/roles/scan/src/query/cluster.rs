@@ -149,6 +149,7 @@ impl Cluster for QueryCluster<'_> {
                     self.query.lsn,
                     choose_purpose(),
                 )
+                .with_hidden_rows(self.query.cache_use.has_hidden_rows())
             })
     }
 

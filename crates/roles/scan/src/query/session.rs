@@ -217,7 +217,7 @@ impl Session {
             ..QueryTicket::default()
         };
         let context = (server.create_context(ticket, self.is_cancelled.clone()))
-            .with_aggregate_cache(query.uses_aggregate_cache);
+            .with_aggregate_cache(query.cache_use.is_on());
         let control = QueryControl {
             context: &context,
             is_cancelled: &self.is_cancelled,
@@ -235,7 +235,7 @@ impl Session {
             if !silent_peers.is_empty() {
                 self.send_response(&ScanResponse::SilentPeers(silent_peers))?;
             }
-            let plan = lakeshared_engine::break_ties_by_identity(query.plan.clone())?;
+            let plan = lakeshared_engine::break_ties_by_identity(query.restore_plan())?;
             let mut cluster = QueryCluster::new(server, query, &plan, control);
             coordinate_query(&plan, &mut cluster, &context, &mut send_batch)
         });

@@ -39,10 +39,10 @@ pub fn build_request_seeds() -> Seeds {
             }),
             predicates: vec![column.clone()],
         },
-        uses_aggregate_cache: true,
+        cache_use: lakeshared_plan::CacheUse::Off,
     });
     let message = encode_value(&request);
-    // The column and `uses_aggregate_cache` end the message.
+    // The column and `cache_use` end the message.
     let (prefix, suffix) = message.split_at(message.len() - encode_value(&column).len() - 1);
     let not_tag = &encode_value(&Expression::Not(Box::new(column)))[..1];
     let build_seed = |depth: u16| join_input(&(prefix, not_tag, depth), suffix);

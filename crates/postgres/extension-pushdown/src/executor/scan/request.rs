@@ -3,8 +3,8 @@
 use std::cell::Cell;
 
 use lakeshared_plan::{
-    MISSING_VALUE_SQLSTATE, MaskScope, Plan, Query, RowConsumer, ScanError, UNMASKABLE_SQLSTATE,
-    mask_errors,
+    CacheUse, MISSING_VALUE_SQLSTATE, MaskScope, Plan, Query, RowConsumer, ScanError,
+    UNMASKABLE_SQLSTATE, mask_errors,
 };
 use lakeshared_types::Lsn;
 use pgrx::{PgMemoryContexts, pg_sys};
@@ -220,7 +220,7 @@ impl ColumnarScan {
         else {
             return Ok(false);
         };
-        match start_remote_scan(lsn, plan, &self.fragment) {
+        match start_remote_scan(lsn, plan, &self.fragment, self.has_hidden_rows()) {
             Ok((_, event)) => Ok(matches!(event, ScanEvent::Done(_))),
             // The join can skip the rows that cause these.
             Err(ScanError::Sql { .. } | ScanError::Refused(_) | ScanError::Overloaded(_)) => {
@@ -335,7 +335,8 @@ impl ColumnarScan {
         // Other scans are rarely repeated, and would pay for the copies.
         let may_be_repeated = self.is_order_visible || self.start_count > 0;
         let recording = (can_replay && may_be_repeated).then(|| Recording::new(&plan));
-        let (remote_scan, event) = start_remote_scan(lsn, plan, &self.fragment)?;
+        let (remote_scan, event) =
+            start_remote_scan(lsn, plan, &self.fragment, self.has_hidden_rows())?;
         let mut stream = RowStream::new(
             remote_scan,
             event,
@@ -377,6 +378,7 @@ fn start_remote_scan(
     lsn: Lsn,
     plan: Plan,
     fragment: &Fragment,
+    has_hidden_rows: bool,
 ) -> Result<(RemoteScan, ScanEvent), ScanError> {
     // No other transaction can reuse a result that includes these.
     let has_own_writes = (fragment.source.list_tables().iter())
@@ -386,7 +388,10 @@ fn start_remote_scan(
         origin: crate::origin::create_origin(),
         text: crate::origin::get_query_text(),
         lsn,
+        cache_use: match AGGREGATE_CACHE.get() && !has_own_writes {
+            true => CacheUse::from_plan(&plan, has_hidden_rows),
+            false => CacheUse::Off,
+        },
         plan,
-        uses_aggregate_cache: AGGREGATE_CACHE.get() && !has_own_writes,
     })
 }

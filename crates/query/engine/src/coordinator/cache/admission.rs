@@ -23,6 +23,8 @@ const AGGREGATES_PER_ROW_TIME: usize = 6;
 pub const TIME_PER_STATE_ROW: Duration = Duration::from_nanos(60);
 /// A scan takes at least this many times as long as reading the state of its own groups.
 const MIN_EXACT_SPEEDUP: u32 = 8;
+/// No query waits for a background run, and its estimate is a lower bound, so its budget is larger.
+const BACKGROUND_BUDGET_FACTOR: u32 = 4;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A query waits for another one's scan for as long as that takes on one core, and at least this long.
 const MIN_SHARED_SCAN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,6 +37,10 @@ pub struct StateRequest {
     /// The aggregation of the state's definition.
     pub plan: Plan,
     pub expected_cpu_time: Duration,
+    /// The run must be abandoned after this time.
+    pub max_cpu_time: Duration,
+    /// The argument of `QueryCache::with_hidden_rows`.
+    pub has_hidden_rows: bool,
     pub(super) target: Target,
     pub(super) layout: Option<Arc<Layout>>,
 }
@@ -79,7 +85,7 @@ impl Lookup<'_> {
             }
             _ => return Ok(None),
         };
-        let result = coordinator.compute_separately(|coordinator| {
+        let result = self.compute_within_budget(coordinator, Duration::ZERO, |coordinator| {
             self.compute_result(coordinator, &self.query, layout)
         });
         self.tolerate_error(result)
@@ -138,6 +144,9 @@ impl Lookup<'_> {
                         match start_computation(StateRequest {
                             plan,
                             expected_cpu_time: min_time,
+                            max_cpu_time: self.compute_time_budget(min_time)
+                                * BACKGROUND_BUDGET_FACTOR,
+                            has_hidden_rows: self.access.has_hidden_rows,
                             target,
                             layout,
                         }) {
@@ -150,8 +159,9 @@ impl Lookup<'_> {
                 self.rejection_reason = Some(reason.to_owned());
                 continue;
             }
-            let result = coordinator
-                .compute_separately(|coordinator| self.compute_result(coordinator, target, layout));
+            let result = self.compute_within_budget(coordinator, min_time, |coordinator| {
+                self.compute_result(coordinator, target, layout)
+            });
             if let Some(rows) = self.tolerate_error(result)? {
                 return Ok(Some(rows));
             }

@@ -116,6 +116,7 @@ impl Lookup<'_> {
             base_lsn: self.access.lsn,
             max_row_count: 0,
             policy: self.access.cache.policy,
+            has_hidden_rows: self.access.has_hidden_rows,
         };
         let scans = source.list_scans().map(|scan| builder.scan_changes(scan));
         let no_rows = Plan::Append(scans.map(|scan| scan.add_projection([])).collect());

@@ -6,7 +6,7 @@ use lakeshared_plan::{Aggregate, Expression, JoinKind, Plan, TableScan};
 /// An aggregation of the rows of `source` that pass `predicates`.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Definition {
-    /// It has no filter or choice of columns that could also be applied above it.
+    /// Unless it hides rows, it has no filter or choice of columns that could also be applied above it.
     pub source: Plan,
     pub predicates: Vec<Expression>,
     pub keys: Vec<Expression>,
@@ -260,6 +260,20 @@ impl Definition {
             aggregates: (aggregates.iter())
                 .map(|aggregate| map_aggregate(aggregate, &flat.columns))
                 .collect(),
+        }
+    }
+
+    /// Leaves all filters in the source, where no other definition can remove or reorder them.
+    pub fn with_fixed_input(
+        input: &Plan,
+        keys: &[Expression],
+        aggregates: &[Aggregate],
+    ) -> Definition {
+        Definition {
+            source: input.clone(),
+            predicates: Vec::new(),
+            keys: keys.to_vec(),
+            aggregates: aggregates.to_vec(),
         }
     }
 

@@ -25,6 +25,7 @@ use crate::coordinator::stage::Relation;
 use crate::row_difference::remove_common_rows;
 
 const TOO_MANY_ROWS: &str = "the changes affect too many rows";
+const HIDDEN_ROWS: &str = "the changes could affect hidden rows";
 
 /// Plans of [signed rows](super::signs). The base rows, plus the added and minus the removed ones, are
 /// the current rows. A row can have both signs, even if no snapshot has it.
@@ -69,6 +70,9 @@ pub struct DeltaBuilder<'c, 'a> {
     /// The limit on the changes of a table, and on the rows of a stored delta.
     pub max_row_count: usize,
     pub policy: CachePolicy,
+    /// Forbids the rules that combine rows of different LSNs, or that move a filter by keys below
+    /// other operators. Either can give a hidden row to the role's expressions.
+    pub has_hidden_rows: bool,
 }
 
 impl DeltaBuilder<'_, '_> {
@@ -187,6 +191,9 @@ impl DeltaBuilder<'_, '_> {
             }));
         }
         let linear = self.store_delta(linear_side)?;
+        if self.has_hidden_rows && (linear.is_some() || other.is_some()) {
+            return Err(create_refusal(HIDDEN_ROWS));
+        }
         let (linear_changes, other_changes) =
             ((&linear, &linear_keys[..]), (&other, &other_keys[..]));
         let mut delta = Delta::new();
@@ -232,6 +239,9 @@ impl DeltaBuilder<'_, '_> {
         let Some(changes) = changes else {
             return Ok(Delta::new());
         };
+        if self.has_hidden_rows {
+            return Err(create_refusal(HIDDEN_ROWS));
+        }
         let null_tests = (0..keys.len()).map(|index| Expression::IsNull(Box::new(Column(index))));
         let null_keys = Plan::Append(key_rows.plans.clone())
             .add_filter(vec![Expression::Or(null_tests.collect())]);

@@ -28,6 +28,8 @@ const MIN_TIME_PER_CHANGE: Duration = Duration::from_nanos(25);
 const CHANGE_COST_FACTOR: f64 = 2.0;
 /// A query spends up to this many times its scan on the changes of a state that costs more than that.
 const SHARED_STATE_TIME_FACTOR: u32 = 2;
+/// The cache abandons work that has taken this many times as long as expected.
+const TIME_BUDGET_FACTOR: u32 = 8;
 /// A state cannot spill, so a query uses one only within this fraction of its memory limit.
 pub const QUERY_MEMORY_DIVISOR: usize = 8;
 
@@ -67,18 +69,21 @@ impl Coordinator<'_> {
         let Some(access) = self.cache.filter(|_| input.list_scans().next().is_some()) else {
             return self.run_aggregation(input, keys, aggregates);
         };
-        let mut lookup =
-            match Lookup::new(access, plan, || Definition::new(input, keys, aggregates)) {
-                Ok(lookup) => lookup,
-                Err(error) => {
-                    let reason = error.to_string();
-                    access
-                        .outcomes
-                        .borrow_mut()
-                        .push(CacheOutcome::Scanned { reason });
-                    return self.run_aggregation(input, keys, aggregates);
-                }
-            };
+        let define = || match access.has_hidden_rows {
+            true => Definition::with_fixed_input(input, keys, aggregates),
+            false => Definition::new(input, keys, aggregates),
+        };
+        let mut lookup = match Lookup::new(access, plan, define) {
+            Ok(lookup) => lookup,
+            Err(error) => {
+                let reason = error.to_string();
+                access
+                    .outcomes
+                    .borrow_mut()
+                    .push(CacheOutcome::Scanned { reason });
+                return self.run_aggregation(input, keys, aggregates);
+            }
+        };
         if let CachePurpose::Computation(request) = &access.purpose
             && request.plan == *plan
         {
@@ -275,15 +280,42 @@ impl<'q> Lookup<'q> {
                 .map_or(!template.has_shared_state, |time| hit_time <= time)
     }
 
+    /// Returns the CPU time after which the cache abandons work that should take `expected_time`, or
+    /// as long as the query's scan. No estimate bounds the pairs of a join or the cost of an expression.
+    pub fn compute_time_budget(&self, expected_time: Duration) -> Duration {
+        let policy = &self.access.cache.policy;
+        let own_time = self.query.history.record.lock().get_scan_time();
+        let scan_time = own_time.or(self.template.record.lock().get_scan_time());
+        let scan_time = scan_time.unwrap_or_else(|| {
+            let row_count = estimate_scanned_rows(&self.query.definition.source).unwrap_or(0);
+            policy.lifting_time_per_row.mul_f64(row_count as f64)
+        });
+        (scan_time.max(expected_time) * TIME_BUDGET_FACTOR).max(policy.min_time_budget)
+    }
+
+    /// Calls `compute` separately, within the budget for `expected_time`.
+    pub fn compute_within_budget(
+        &self,
+        coordinator: &mut Coordinator<'_>,
+        expected_time: Duration,
+        compute: impl FnOnce(&mut Coordinator<'_>) -> Result<Rc<Relation>>,
+    ) -> Result<Rc<Relation>> {
+        let (context, budget) = (coordinator.context, self.compute_time_budget(expected_time));
+        context.run_with_cpu_budget(budget, || coordinator.compute_separately(compute))
+    }
+
     /// Turns the errors that a plain scan may not have into a miss. The cache evaluates expressions
     /// for rows that the query excludes, and for pairs of rows that no snapshot has.
     pub fn tolerate_error(&mut self, result: Result<Rc<Relation>>) -> Result<Option<Rc<Relation>>> {
         self.access.has_run_plans.set(true);
         self.miss_reason = Some(match result {
-            Ok(_)
-            | Err(ScanError::Cancelled | ScanError::Unavailable(_) | ScanError::Internal(_)) => {
+            Ok(_) | Err(ScanError::Cancelled | ScanError::Unavailable(_)) => {
                 return result.map(Some);
             }
+            Err(ScanError::Overloaded(_)) => {
+                "the state would take too much time or memory".to_owned()
+            }
+            Err(ScanError::Internal(_)) => "a row of the state could not be read".to_owned(),
             // The message can contain a value that the user must not see.
             Err(ScanError::Sql { .. }) => "an expression failed for a row of the state".to_owned(),
             Err(error) => error.to_string(),
@@ -316,8 +348,19 @@ impl<'q> Lookup<'q> {
             return Ok(None);
         }
         self.keeps_existing_state = cached.state.lsn > self.access.lsn;
-        let result = coordinator
-            .compute_separately(|coordinator| self.advance_and_read(coordinator, cached, &view));
+        let (fingerprint, start_time) = (cached.fingerprint, coordinator.get_cpu_time());
+        let result = self.compute_within_budget(coordinator, Duration::ZERO, |coordinator| {
+            self.advance_and_read(coordinator, cached, &view)
+        });
+        if let Err(ScanError::Overloaded(_)) = result {
+            let cpu_time = coordinator.get_cpu_time().saturating_sub(start_time);
+            // The time on other nodes is unknown after a failure.
+            let cpu_time = cpu_time.max(self.compute_time_budget(Duration::ZERO));
+            match fingerprint == self.query.fingerprint {
+                true => self.access.cache.remove_entry(fingerprint),
+                false => self.access.cache.record_hit(fingerprint, 0, cpu_time, true),
+            }
+        }
         self.tolerate_error(result)
     }
 
@@ -352,6 +395,7 @@ impl<'q> Lookup<'q> {
             base_lsn: cached.state.lsn,
             max_row_count: self.get_max_change_count(&cached),
             policy: self.access.cache.policy,
+            has_hidden_rows: self.access.has_hidden_rows,
         };
         let state = (cached
             .state
@@ -423,7 +467,10 @@ impl<'q> Lookup<'q> {
     /// Removes a state that `error` keeps from advancing to any later snapshot.
     fn discard_state(&self, cached: &CachedState, error: &ScanError) {
         if self.access.lsn < cached.state.lsn
-            || !matches!(error, ScanError::Refused(_) | ScanError::Sql { .. })
+            || !matches!(
+                error,
+                ScanError::Refused(_) | ScanError::Sql { .. } | ScanError::Internal(_)
+            )
         {
             return;
         }

@@ -46,7 +46,11 @@ impl Signature {
         let fixed_predicates = (definition.predicates.iter())
             .filter(|predicate| TimeBound::from_predicate(predicate).is_none());
         Signature {
-            relation_hash: hash_value(Vec::from_iter(scans.iter().map(|scan| scan.relation))),
+            relation_hash: hash_value(Vec::from_iter(
+                scans
+                    .iter()
+                    .map(|scan| (scan.relation, scan.definition_hash)),
+            )),
             column_bits: build_bloom_filter(columns.map(|column| &column.descriptor.name)),
             predicate_bits: build_bloom_filter(
                 fixed_predicates.map(|predicate| predicate.map_columns(|_| 0)),
@@ -158,7 +162,10 @@ pub fn rewrite_over_keys(expression: &Expression, keys: &[Expression]) -> Option
 /// If `state` has the rows of `query` with at least its columns, returns the index of each in `state`.
 pub fn map_source_columns(query: &Plan, state: &Plan) -> Option<Vec<usize>> {
     match (query, state) {
-        (Plan::Scan(query), Plan::Scan(state)) if query.relation == state.relation => {
+        (Plan::Scan(query), Plan::Scan(state))
+            if (query.relation, query.definition_hash)
+                == (state.relation, state.definition_hash) =>
+        {
             let find_column = |column| state.columns.iter().position(|other| other == column);
             query.columns.iter().map(find_column).collect()
         }

@@ -43,6 +43,7 @@ pub struct QueryCache {
     outcomes: RefCell<Vec<CacheOutcome>>,
     has_run_plans: Cell<bool>,
     purpose: CachePurpose,
+    has_hidden_rows: bool,
 }
 
 pub enum CachePurpose {
@@ -62,6 +63,17 @@ impl QueryCache {
             outcomes,
             has_run_plans: Cell::new(false),
             purpose,
+            has_hidden_rows: false,
+        }
+    }
+
+    /// Sets whether some of the plan's filters and joins hide rows from the role. No expression above
+    /// them may then see a row that they reject, so a state keeps all operators in their order.
+    #[must_use]
+    pub fn with_hidden_rows(self, has_hidden_rows: bool) -> QueryCache {
+        QueryCache {
+            has_hidden_rows,
+            ..self
         }
     }
 

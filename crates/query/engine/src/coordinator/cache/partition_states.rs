@@ -6,6 +6,7 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lakeshared_plan::{CacheOutcome, DataType, Expression, Plan, ScanError};
 
@@ -197,7 +198,7 @@ impl Lookup<'_> {
         if guard.is_none() {
             wait_for_computation(coordinator, &own_history)?;
         }
-        let result = coordinator.compute_separately(|coordinator| {
+        let result = self.compute_within_budget(coordinator, Duration::ZERO, |coordinator| {
             self.read_partitions(coordinator, &split, Arc::new(layout), &history)
         });
         if result.is_err() {
@@ -236,6 +237,7 @@ impl Lookup<'_> {
                 continue;
             };
             base_lsn = base_lsn.min(cached.state.lsn);
+            let fingerprint = cached.fingerprint;
             match self.advance_state(coordinator, cached, &[]) {
                 Ok(cached) => {
                     let row_count = cached.state.count_input_rows().unwrap_or(0);
@@ -250,7 +252,12 @@ impl Lookup<'_> {
                     has_failed = true;
                     missing_partitions.push(partition.clone());
                 }
-                Err(error) => return Err(error),
+                Err(error) => {
+                    if let ScanError::Overloaded(_) = error {
+                        cache.remove_entry(fingerprint);
+                    }
+                    return Err(error);
+                }
             }
         }
         if has_failed {

@@ -39,10 +39,12 @@ impl Lookup<'_> {
         })
     }
 
-    /// Returns `None` if the tables are too small for a merged state to save much.
+    /// Returns `None` if the tables are too small for a merged state to save much, or if they have
+    /// hidden rows, which a merged state would give to the query's expressions.
     pub fn describe_variation(&self, lifted: &LiftedDefinition) -> Option<Miss> {
         let row_count = estimate_scanned_rows(&lifted.definition.source)?;
         (row_count > self.access.cache.policy.small_row_count
+            && !self.access.has_hidden_rows
             && self.plan_bytes <= MAX_VARIATION_PLAN_BYTES)
             .then(|| Miss::new(lifted, self.query.definition.keys.len()))?
     }

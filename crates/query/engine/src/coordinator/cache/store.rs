@@ -43,6 +43,8 @@ pub struct CachePolicy {
     pub max_foreground_time: Duration,
     /// A use of a state can take this long even if the scan is faster.
     pub min_time_limit: Duration,
+    /// No work on a state is abandoned before it has used this CPU time.
+    pub min_time_budget: Duration,
 }
 
 impl Default for CachePolicy {
@@ -55,6 +57,7 @@ impl Default for CachePolicy {
             lifting_time_per_group: Duration::from_micros(4),
             max_foreground_time: Duration::from_millis(10),
             min_time_limit: Duration::from_millis(5),
+            min_time_budget: Duration::from_millis(250),
         }
     }
 }
