@@ -12,6 +12,7 @@ mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod handshake;
+mod peer_loss;
 mod recent_terms;
 mod server;
 pub mod session_move;
@@ -24,6 +25,7 @@ pub use connector::Connector;
 pub use forwarded_client::ForwardedClient;
 pub use frame::{MAX_MESSAGE_BYTES, check_message_size};
 pub use lakeshared_types::{NodeCredentials, Service};
+pub use peer_loss::{PEER_CHECK_INTERVAL, PeerState, read_peer_state};
 pub use recent_terms::{
     RecentTerms, get_terms_version, set_peer_terms_handler, set_recent_terms, share_recent_terms,
 };

@@ -2,6 +2,10 @@
 
 use lakeshared_config::{ClusterConfig, NodeConfig, Role, split_address};
 
+/// The timeout makes libpq move on from a paused node.
+const CONNECT_TIMEOUT_SECONDS: usize = 3;
+const MAX_PROXY_ATTEMPT_COUNT: usize = 12;
+
 /// Returns a libpq connection string that lists every writer candidate.
 pub fn build_writer_dsn(config: &ClusterConfig) -> String {
     build_dsn(config, &config.list_known_nodes(Role::Writer)) + " target_session_attrs=read-write"
@@ -26,7 +30,19 @@ pub fn build_proxy_dsn(config: &ClusterConfig, role: Role) -> Option<String> {
     match proxies.len() {
         0 => None,
         1 => Some(build_dsn(config, &proxies)),
-        _ => Some(build_dsn(config, &proxies) + " load_balance_hosts=random"),
+        proxy_count => {
+            // A login can wait for a server longer than the timeout, so each proxy gets several attempts.
+            let wait_seconds = config.proxy.wait_timeout.as_secs() as usize;
+            let timeout_seconds =
+                (wait_seconds.div_ceil(MAX_PROXY_ATTEMPT_COUNT)).max(CONNECT_TIMEOUT_SECONDS);
+            let attempt_count = wait_seconds.div_ceil(timeout_seconds).max(1);
+            let attempts = proxies
+                .into_iter()
+                .cycle()
+                .take(attempt_count.next_multiple_of(proxy_count));
+            let dsn = build_timed_dsn(config, &Vec::from_iter(attempts), timeout_seconds);
+            Some(dsn + " load_balance_hosts=random")
+        }
     }
 }
 
@@ -35,6 +51,10 @@ pub fn build_node_dsn(config: &ClusterConfig, node: &NodeConfig) -> String {
 }
 
 fn build_dsn(config: &ClusterConfig, nodes: &[NodeConfig]) -> String {
+    build_timed_dsn(config, nodes, CONNECT_TIMEOUT_SECONDS)
+}
+
+fn build_timed_dsn(config: &ClusterConfig, nodes: &[NodeConfig], timeout_seconds: usize) -> String {
     let (hosts, ports): (Vec<&str>, Vec<String>) = nodes
         .iter()
         .filter_map(|node| split_address(&node.address))
@@ -53,8 +73,7 @@ fn build_dsn(config: &ClusterConfig, nodes: &[NodeConfig]) -> String {
         dsn += " sslmode=require channel_binding=require";
     }
     if nodes.len() > 1 {
-        // The timeout makes libpq move on from a paused node.
-        dsn += " connect_timeout=3";
+        dsn += &format!(" connect_timeout={timeout_seconds}");
     }
     dsn + " dbname=postgres"
 }

@@ -1,11 +1,15 @@
-//! Verifies the client address that a proxy forwards.
+//! Verifies the client address that a proxy forwards, and ends the backend if the proxy's host fails.
 
 use std::ffi::{CStr, c_char};
+use std::os::fd::{BorrowedFd, RawFd};
 use std::ptr::null_mut;
 
-use lakeshared_net::ForwardedClient;
-use pgrx::pg_guard;
-use pgrx::pg_sys::AsPgCStr;
+use lakeshared_net::{
+    ForwardedClient, PEER_CHECK_INTERVAL, PeerState, configure_socket, read_peer_state,
+};
+use nix::sys::signal::{SigSet, SigmaskHow, Signal, kill};
+use pgrx::pg_sys::{self, AsPgCStr};
+use pgrx::{error, pg_guard};
 
 use crate::status::CLUSTER;
 
@@ -33,6 +37,10 @@ unsafe extern "C-unwind" fn verify_client(
         else {
             return null_mut();
         };
+        // The socket is the first field of `Port`, which pgrx declares as opaque.
+        if let Err(cause) = watch_proxy(*pg_sys::MyProcPort.cast()) {
+            error!("cannot watch the proxy's connection: {cause}");
+        }
         crate::compiled_code::install_plugin();
         if value.ends_with(lakeshared_net::session_move::VERSION_SUFFIX) {
             crate::session_move::install_hooks();
@@ -40,4 +48,22 @@ unsafe extern "C-unwind" fn verify_client(
         *uses_tls = client.uses_tls;
         client.address.to_string().as_pg_cstr()
     }
+}
+
+/// A thread does it, because a backend that runs a statement or waits for a lock does not use its socket.
+fn watch_proxy(socket: RawFd) -> std::io::Result<()> {
+    // SAFETY: a backend's socket stays open until the process exits.
+    configure_socket(&unsafe { BorrowedFd::borrow_raw(socket) })?;
+    let watch_socket = move || {
+        while read_peer_state(socket) == PeerState::Reachable {
+            std::thread::sleep(PEER_CHECK_INTERVAL);
+        }
+        kill(nix::unistd::getpid(), Signal::SIGTERM)
+    };
+    // The thread inherits the mask, so PostgreSQL's handlers never run on it.
+    let previous_mask = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
+    let builder = std::thread::Builder::new().name("proxy watch".to_owned());
+    let result = builder.spawn(watch_socket);
+    previous_mask.thread_set_mask()?;
+    result.map(drop)
 }

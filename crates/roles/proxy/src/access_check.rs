@@ -52,7 +52,7 @@ pub(crate) async fn check_access(
     if admitted_logins.lock().contains(&key) {
         return Ok(());
     }
-    let (mut channel, _) = open_channel(proxy, server).await?;
+    let (mut channel, ..) = open_channel(proxy, server).await?;
     channel.output.extend_from_slice(startup_message);
     decode_message(&channel.receive_message().await?)?;
     channel.finish_output().await?;

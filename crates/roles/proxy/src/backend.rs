@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,8 @@ impl CancelTarget {
 
 pub(crate) struct Backend {
     pub(crate) channel: Channel,
+    /// That of `channel`.
+    pub(crate) socket: RawFd,
     pub(crate) login: Arc<Login>,
     pub(crate) cancel_key: CancelKey,
     /// False for a server of the previous release.
@@ -75,9 +78,10 @@ impl Backend {
         login: &Arc<Login>,
         login_state: Option<&LoginState>,
     ) -> Result<Backend> {
-        let (channel, peer_address) = open_channel(proxy, server).await?;
+        let (channel, socket, peer_address) = open_channel(proxy, server).await?;
         let mut backend = Backend {
             channel,
+            socket,
             login: login.clone(),
             cancel_key: CancelKey {
                 address: peer_address,
@@ -193,12 +197,15 @@ pub(crate) fn record_parameter(parameters: &mut Parameters, message: &Message) {
     }
 }
 
-/// Also returns the address that the name of `server` resolves to.
-pub(crate) async fn open_channel(proxy: &Proxy, server: &Server) -> Result<(Channel, SocketAddr)> {
+/// Also returns the socket, and the address that the name of `server` resolves to.
+pub(crate) async fn open_channel(
+    proxy: &Proxy,
+    server: &Server,
+) -> Result<(Channel, RawFd, SocketAddr)> {
     let address = &server.node.address;
     let mut stream = TcpStream::connect(address).await?;
     lakeshared_net::configure_socket(&stream)?;
-    let peer_address = stream.peer_addr()?;
+    let (socket, peer_address) = (stream.as_raw_fd(), stream.peer_addr()?);
     let (host, _) = lakeshared_config::split_address(address).unwrap_or_default();
     let stream: Box<dyn Stream> = if lakeshared_net::is_tls_host(host) {
         let mut request = BytesMut::new();
@@ -212,7 +219,11 @@ pub(crate) async fn open_channel(proxy: &Proxy, server: &Server) -> Result<(Chan
     } else {
         Box::new(stream)
     };
-    Ok((Channel::new(stream, MAX_MESSAGE_BYTES), peer_address))
+    Ok((
+        Channel::new(stream, MAX_MESSAGE_BYTES),
+        socket,
+        peer_address,
+    ))
 }
 
 pub(crate) fn decode_message(message: &Message) -> Result<backend::Message> {

@@ -61,6 +61,13 @@ impl ProxyError {
         }
     }
 
+    /// Returns whether the server has no free connection. A `CONNECTION LIMIT` has the same SQLSTATE.
+    pub(crate) fn is_server_full(&self) -> bool {
+        let prefixes = ["sorry, too many clients", "remaining connection slots"];
+        matches!(self, ProxyError::Sql(sqlstate, message) if sqlstate == TOO_MANY_CONNECTIONS
+            && prefixes.iter().any(|prefix| message.starts_with(prefix)))
+    }
+
     pub(crate) fn write_response(&self, output: &mut BytesMut) {
         let text = match self {
             ProxyError::Io(error) => format!(

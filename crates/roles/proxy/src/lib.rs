@@ -24,6 +24,7 @@ use anyhow::Context;
 use lakeshared_config::{ClusterConfig, NodeContext, Role, split_address};
 use lakeshared_net::{CertificateAuthority, bind_listener, build_crypto_provider};
 use parking_lot::Mutex;
+use rustls::crypto::ring::cipher_suite;
 use tokio::net::TcpListener;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -51,7 +52,13 @@ pub fn run_node(context: &NodeContext) -> anyhow::Result<()> {
     let (host, _) = split_address(&node.address).context("the node's address has no port")?;
     let identity = CertificateAuthority::derive(&config.cluster_secret.0)?.issue_identity(host)?;
     let certificate = identity.certificate.der().clone();
-    let server_config = rustls::ServerConfig::builder_with_provider(build_crypto_provider())
+    // Like PostgreSQL, it also accepts TLS 1.2 from clients.
+    let mut provider = Arc::unwrap_or_clone(build_crypto_provider());
+    provider.cipher_suites.extend([
+        cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+        cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
+    ]);
+    let server_config = rustls::ServerConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(vec![certificate.clone()], identity.key.into())?;

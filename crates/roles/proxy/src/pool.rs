@@ -82,6 +82,18 @@ impl Pool {
         state.slot_count + state.waiters.len() < state.max_slot_count + state.idle_clients.len()
     }
 
+    /// Asks the client that has been idle longest to close its connection.
+    pub(crate) fn close_idle_connection(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        state.remove_busy_clients();
+        if let Some(idle_client) = state.idle_clients.pop_front() {
+            let _ = idle_client.sender.send(Waiter {
+                pool: self.clone(),
+                entry: None,
+            });
+        }
+    }
+
     pub(crate) async fn acquire_slot(self: &Arc<Self>, login_hash: u64) -> Grant {
         let (sender, receiver) = oneshot::channel();
         self.update_state(|state| state.waiters.push_back(QueueEntry { login_hash, sender }));

@@ -132,15 +132,14 @@ impl Servers {
         }
     }
 
-    fn is_listed(&self, server: &Arc<Server>) -> bool {
-        self.servers
-            .lock()
-            .iter()
-            .any(|other| Arc::ptr_eq(other, server))
+    /// The clients of a removed server must still leave it when it stops.
+    fn needs_checks(&self, server: &Arc<Server>) -> bool {
+        let is_listed = (self.servers.lock().iter()).any(|other| Arc::ptr_eq(other, server));
+        is_listed || server.pool.count_clients() > 0
     }
 
     async fn watch_server(self: Arc<Self>, server: Arc<Server>) {
-        while self.is_listed(&server) {
+        while self.needs_checks(&server) {
             if let Err(error) = self.repeat_checks(&server).await {
                 tracing::debug!(server = server.node.name, "a check failed: {error:#}");
                 if *server.state.borrow() != ServerState::Replaced {
@@ -163,14 +162,16 @@ impl Servers {
 
     async fn check_session(&self, server: &Arc<Server>, client: Arc<Client>) -> anyhow::Result<()> {
         if self.run_check(server, &client).await? == ServerState::Up {
+            // If this host fails, the session must not remain and delay the server's next stop.
             let statement = format!(
-                "SET application_name = '{}'",
+                "SET application_name = '{}'; SET tcp_keepalives_idle = 5; \
+                 SET tcp_keepalives_interval = 5; SET tcp_user_timeout = '25s'",
                 ProxySettings::APPLICATION_NAME
             );
             timeout(CHECK_TIMEOUT, client.batch_execute(&statement)).await??;
             *server.tool_client.lock() = Some(client.clone());
         }
-        while self.is_listed(server) {
+        while self.needs_checks(server) {
             let start_time = Instant::now();
             let state = self.run_check(server, &client).await?;
             *server.answer_time.lock() = Instant::now();

@@ -5,13 +5,14 @@
 use std::future::poll_fn;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::ErrorKind;
+use std::os::fd::RawFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use lakeshared_config::Role;
-use lakeshared_net::session_move;
+use lakeshared_net::{PEER_CHECK_INTERVAL, PeerState, read_peer_state, session_move};
 use tokio::time::{sleep, timeout};
 
 use crate::Proxy;
@@ -47,8 +48,13 @@ pub(crate) async fn retry_on_servers<T, F: Future<Output = Result<T>>>(
                 ));
                 let mut states = server.state.subscribe();
                 tokio::select! {
-                    result = operation(server) => match result {
-                        Err(error) if error.is_transient() => last_error = Some(error),
+                    result = operation(server.clone()) => match result {
+                        Err(error) if error.is_transient() => {
+                            if error.is_server_full() {
+                                server.pool.close_idle_connection();
+                            }
+                            last_error = Some(error)
+                        }
                         result => return result,
                     },
                     _ = states.wait_for(|state| *state != ServerState::Up) => last_error = None,
@@ -65,6 +71,15 @@ pub(crate) async fn retry_on_servers<T, F: Future<Output = Result<T>>>(
                 format!("no {role} answered within proxy.wait_timeout"),
             )
         })),
+    }
+}
+
+async fn wait_for_lost_host(socket: RawFd) -> ProxyError {
+    loop {
+        sleep(PEER_CHECK_INTERVAL).await;
+        if read_peer_state(socket) == PeerState::Lost {
+            return build_error(CONNECTION_FAILURE, "the server's host does not answer");
+        }
     }
 }
 
@@ -212,7 +227,13 @@ impl Session<'_> {
 
     /// Returns true once the session has left the connection, or false if it has ended.
     async fn use_attachment(&mut self, attachment: Attachment) -> Result<bool> {
-        match self.serve_attachment(attachment).await {
+        let socket = attachment.backend.socket;
+        let result = tokio::select! {
+            biased;
+            result = self.serve_attachment(attachment) => result,
+            error = wait_for_lost_host(socket) => Err(error),
+        };
+        match result {
             // Any pending request can have committed.
             Err(error) if self.tracker.has_pending_request() => Err(build_error(
                 UNKNOWN_OUTCOME,

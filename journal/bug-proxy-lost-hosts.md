@@ -1,0 +1,17 @@
+# Nobody noticed the lost host of a proxy or a server
+
+**Found by.** Independent testers (models) of the proxy and of failures.
+
+**Symptom.** After a proxy's host lost power, its transactions kept their row locks for two hours. Its backends also filled `max_connections`, and the restarted proxy then refused clients
+although its own connections were idle. After a reader's host was lost, a request hung for 15 minutes.
+
+**Cause.** Only the proxy's end had keepalives, and those do not apply while data is unacknowledged. The pool shared connections only when its own limit was reached.
+
+**Fix.** Both ends have keepalives, and read `TCP_INFO` every 2 s. They give up after 23 s of silence with two unanswered retransmissions or probes. In a backend a thread does it,
+so that it also ends a statement that waits for a lock. When a server has no free connection, the proxy closes the one that has been idle longest.
+
+`TCP_USER_TIMEOUT` is simpler, but Linux also applies it to a full window. It would disconnect a client that stops reading a large result, or whose `COPY` waits for a lock.
+
+**Cost.** One sleeping thread in each backend of a proxy. Probes of a full window back off to 2 minutes, so a host that fails in that state is noticed after up to 4.
+
+**Test.** `test_each_side_ends_a_connection_whose_peer_does_not_answer` and `test_idle_clients_share_connections_when_the_server_is_full` in `test_proxy_connections.py`.

@@ -1,0 +1,120 @@
+"""Logins through a proxy, and connections whose other host stops answering."""
+
+import ctypes
+import os
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+
+import psycopg
+import pytest
+from psycopg.conninfo import conninfo_to_dict
+
+from harness.cluster import wait_until
+from harness.writer import wait_for_wait_event
+
+MAX_CONNECTIONS = 30
+SYS_PIDFD_GETFD = 438
+SO_ATTACH_FILTER = 26
+# A socket filter with one instruction, which returns a length of zero.
+DROP_PROGRAM = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(
+        "--proxies=2",
+        f"--set=max_connections={MAX_CONNECTIONS}",
+        f"--config=proxy.max_server_connections={2 * MAX_CONNECTIONS}",
+    )
+    cluster.query("CREATE ROLE clerk LOGIN PASSWORD 'secret'")
+    return cluster
+
+
+@pytest.fixture
+def connect(cluster):
+    """Uses `proxy1`."""
+    dsn, address = cluster.get_status()["proxy_writer_dsn"], cluster.get_node("proxy1").address
+    host, port = address.split(":")
+    options = {"host": host, "port": port, "connect_timeout": 120, "autocommit": True}
+    with ExitStack() as stack:
+        yield lambda **parameters: stack.enter_context(
+            closing(psycopg.connect(dsn, **options, **parameters))
+        )
+
+
+def get_pid(session):
+    return session.execute("SELECT pg_backend_pid()").fetchone()[0]
+
+
+def drop_incoming_packets(pid, proxy_port):
+    """Applies to the socket of the process `pid` on the proxy's connection from `proxy_port`."""
+    libc, match_count = ctypes.CDLL(None), 0
+    with closing(os.fdopen(os.pidfd_open(pid))) as process:
+        for path in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(OSError):
+                if not os.readlink(path).startswith("socket:"):
+                    continue
+                descriptor = libc.syscall(SYS_PIDFD_GETFD, process.fileno(), int(path.name), 0)
+                if descriptor < 0:
+                    continue
+                with socket.socket(fileno=descriptor) as stream:
+                    if ("127.0.0.1", proxy_port) in (stream.getsockname(), stream.getpeername()):
+                        program = struct.pack("HP", 1, ctypes.addressof(DROP_PROGRAM))
+                        stream.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+                        match_count += 1
+    assert match_count == 1
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it filters the sockets of other processes")
+def test_each_side_ends_a_connection_whose_peer_does_not_answer(cluster, writer, connect):
+    idle, replying, waiting, requesting, slow = sessions = [connect() for _ in range(5)]
+    pids = [get_pid(session) for session in sessions]
+    ports = dict(writer.execute("SELECT pid, client_port FROM pg_stat_activity"))
+    # This client reads nothing meanwhile, but its host answers.
+    slow.pgconn.send_query(b"SELECT repeat('x', 1000000) FROM generate_series(1, 100)")
+    wait_for_wait_event(writer, pids[4], "ClientWrite")
+    writer.execute("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+    idle.execute("BEGIN")
+    for session, pid, key in [(replying, pids[1], 1), (waiting, pids[2], 2)]:
+        session.pgconn.send_query(f"SELECT pg_advisory_lock({key})".encode())
+        wait_for_wait_event(writer, pid, "advisory")
+    for pid in pids[:3]:
+        drop_incoming_packets(pid, ports[pid])
+    writer.execute("SELECT pg_advisory_unlock(1)")
+    drop_incoming_packets(cluster.get_node("proxy1").pid, ports[pids[3]])
+    with ThreadPoolExecutor(1) as pool:
+        request = pool.submit(requesting.execute, "SELECT")
+        query = "SELECT FROM pg_stat_activity WHERE pid = ANY (%s)"
+        wait_until(lambda: not writer.execute(query, [pids[:3]]).rowcount, "the backends end", 90)
+        assert request.exception().sqlstate == "08007"
+    assert slow.pgconn.get_result().ntuples == 100
+
+
+def test_idle_clients_share_connections_when_the_server_is_full(connect):
+    sessions = [connect(user="clerk", password="secret") for _ in range(MAX_CONNECTIONS + 10)]
+    assert {session.execute("SELECT 1").fetchone() for session in sessions} == {(1,)}
+
+
+def test_tls_1_2_is_accepted(connect):
+    options = {"ssl_max_protocol_version": "TLSv1.2", "channel_binding": "require"}
+    assert connect(sslmode="require", **options).execute("SELECT 1").fetchone() == (1,)
+
+
+def test_attempts_of_the_printed_connection_string_last_for_the_wait_timeout(cluster):
+    parameters = conninfo_to_dict(cluster.get_status()["proxy_writer_dsn"])
+    ports = parameters["port"].split(",")
+    assert len(set(ports)) == 2
+    assert int(parameters["connect_timeout"]) <= 5
+    assert int(parameters["connect_timeout"]) * len(ports) >= 60
+    psycopg.connect(**parameters).close()
+
+
+def test_member_of_many_roles_logs_in(writer, connect):
+    writer.execute("CREATE ROLE authenticator LOGIN NOINHERIT PASSWORD 'secret'")
+    for start in range(0, 80_000, 1000):
+        names = (f"tenant_{index}" for index in range(start, start + 1000))
+        writer.execute(";".join(f"CREATE ROLE {name} ROLE authenticator" for name in names))
+    connect(user="authenticator", password="secret").execute("SET ROLE tenant_79999")
