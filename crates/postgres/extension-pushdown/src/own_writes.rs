@@ -7,7 +7,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use lakeshared_plan::{DataType, Expression, JoinKind, Plan, ScanColumn, TableScan};
+use lakeshared_plan::{
+    DataType, ErrorFunction, Expression, JoinKind, Plan, ScalarFunction, ScanColumn, TableScan,
+};
 use lakeshared_types::Datum;
 use pgrx::PgMemoryContexts;
 use pgrx::PgRelation;
@@ -15,7 +17,7 @@ use pgrx::pg_sys::{self, BlockNumber, HeapTupleData, Oid, SnapshotData};
 
 use crate::executor::{MAX_LOCAL_BYTE_COUNT, count_row_bytes};
 use crate::nodes::{Pointer, insert_unique};
-use crate::translate::{Unsupported, copy_constant, open_locked_relation};
+use crate::translate::{Unsupported, build_filter, copy_constant, open_locked_relation};
 
 /// It bounds the memory for one table. No plan has room for as many rows.
 const MAX_RECORDED_BLOCK_COUNT: usize = 1 << 22;
@@ -179,13 +181,14 @@ impl OwnWrites {
     }
 
     /// Returns the rows of `scan`, which reads the table `relation_oid`, that the snapshot sees and that
-    /// pass the filter which `add_filter` adds.
+    /// pass `predicates`.
     pub fn plan_scan(
         &mut self,
         relation_oid: Oid,
         mut scan: TableScan,
-        add_filter: impl Fn(Plan) -> Plan,
+        predicates: &[Expression],
     ) -> Result<Plan, Unsupported> {
+        let add_filter = |rows| build_filter(rows, predicates.to_vec());
         let ChangedRows {
             inserted_rows,
             deleted_rows,
@@ -201,9 +204,22 @@ impl OwnWrites {
             add_filter(Plan::Scan(scan))
         } else {
             let address_index = insert_unique(&mut scan.columns, ScanColumn::describe_address());
+            // A deleted row must not reach a predicate that can fail. None may precede a policy.
+            let mut follows_policy = false;
+            let (late_predicates, early_predicates) =
+                predicates.iter().cloned().partition(|node| {
+                    follows_policy |= matches!(
+                        node,
+                        Expression::Call {
+                            function: ScalarFunction::Error(ErrorFunction::Require),
+                            ..
+                        }
+                    );
+                    follows_policy || node.can_fail()
+                });
             let join = Plan::HashJoin {
                 kind: JoinKind::Anti,
-                probe: Box::new(add_filter(Plan::Scan(scan))),
+                probe: Box::new(build_filter(Plan::Scan(scan), early_predicates)),
                 build: Box::new(Plan::Values {
                     types: vec![DataType::Int8],
                     rows: deleted_rows,
@@ -211,7 +227,8 @@ impl OwnWrites {
                 keys: vec![(Expression::Column(address_index), Expression::Column(0))],
                 conditions: Vec::new(),
             };
-            join.add_projection((0..types.len()).map(Expression::Column))
+            build_filter(join, late_predicates)
+                .add_projection((0..types.len()).map(Expression::Column))
         };
         Ok(match inserted_rows.is_empty() {
             true => committed_rows,

@@ -127,7 +127,8 @@ pub enum Expression {
     },
     Coalesce(Vec<Expression>),
     /// Between integer types, between an integer type and `Numeric`, from an integer type or
-    /// `Float4` to `Float8`, from `Bool` to `Int4`, and between `Date` and `Timestamp`.
+    /// `Float4` to `Float8`, from `Bool` to `Int4`, and between `Date` and `Timestamp`. Directly
+    /// above `ConvertTimeZone`, it is the cast from `TimestampTz` to `Date`, which cannot overflow.
     Cast {
         operand: Box<Expression>,
         target_type: DataType,

@@ -19,6 +19,7 @@ mod postgres_function;
 mod properties;
 mod protocol;
 mod row_error;
+mod row_order;
 mod status;
 mod time_format;
 mod window;
@@ -48,6 +49,7 @@ pub use protocol::{
     ScanStatistics, TierBytes,
 };
 pub use row_error::{ErrorFunction, UNMASKABLE_SQLSTATE};
+pub use row_order::RowOrder;
 pub use status::{
     ScanCounters, ScanFragmentStatus, ScanNodeStatus, ScanQueryState, ScanQueryStatus,
     ScanShardStatus, ScanTableState, ScanTableStatus,

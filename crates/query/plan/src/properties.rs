@@ -43,7 +43,10 @@ impl Plan {
     pub fn is_streaming(&self) -> bool {
         match self {
             Plan::Scan(_) => true,
-            Plan::HashJoin { kind, probe, .. } => kind.is_streaming() && probe.is_streaming(),
+            // A right or a full join reads its probe input again for the pairs, which it streams.
+            Plan::HashJoin { kind, probe, .. } => {
+                !matches!(kind, RightSemi | RightAnti) && probe.is_streaming()
+            }
             Plan::Shared(input) => input.is_cheap_to_repeat() && input.is_streaming(),
             Plan::Append(_) | Plan::Filter { .. } | Plan::Project { .. } | Plan::Unnest { .. } => {
                 self.list_inputs().into_iter().any(Plan::is_streaming)
@@ -102,7 +105,42 @@ impl Plan {
     }
 }
 
+impl TextFunction {
+    /// Tells whether some arguments make the function raise an SQL error.
+    pub fn can_fail(&self) -> bool {
+        use TextFunction::*;
+        match self {
+            Substring | SplitPart => true,
+            Length
+            | Concatenate
+            | Left
+            | Right
+            | Position
+            | StartsWith
+            | Replace
+            | Trim { .. }
+            | MapCharacters(_)
+            | ConvertIcuCase(..)
+            | MatchRegex(_)
+            | Join
+            | Md5
+            | ExtractRegex(_)
+            | ReplaceRegex { .. } => false,
+        }
+    }
+}
+
 impl Expression {
+    pub fn has_missing_value(&self) -> bool {
+        matches!(
+            self,
+            Expression::Call {
+                function: ScalarFunction::MissingValue { .. },
+                ..
+            }
+        ) || (self.list_operands().into_iter()).any(Expression::has_missing_value)
+    }
+
     pub fn as_column(&self) -> Option<usize> {
         match self {
             &Expression::Column(index) => Some(index),
@@ -131,7 +169,7 @@ impl Expression {
             }
             Expression::Call { function, .. } => match function {
                 Error(ErrorFunction::Try | ErrorFunction::Catch) => return false,
-                Text(function) => *function == TextFunction::Substring,
+                Text(function) => function.can_fail(),
                 Greatest | Least | Order(..) | EnumLabel(_) | EncodeRow(_) | Row(_) => false,
                 _ => true,
             },

@@ -11,7 +11,7 @@ use super::describe::{list_init_plan_parameters, list_local_origins};
 use super::local_plan::get_subquery_root;
 use super::{Root, list_base_relations, list_enclosing_levels};
 use crate::fragment::Fragment;
-use crate::nodes::{Expr, read_list};
+use crate::nodes::{Expr, read_integers, read_list};
 
 /// Returns whether no InitPlan of the planned level `root` can depend on an outer row.
 pub fn can_adopt_init_plans(root: Root) -> bool {
@@ -27,6 +27,30 @@ pub fn can_adopt_init_plans(root: Root) -> bool {
             .filter(|&id| pg_sys::bms_is_member(id, outer_parameters))
             .count();
         result_count == pg_sys::bms_num_members(outer_parameters) as usize
+    }
+}
+
+/// Only the top node of a level can have InitPlans. If `root` reads one `min` or `max` for its parent,
+/// PostgreSQL later puts a `Limit` above that node, so this moves the InitPlans to the parent.
+pub fn lift_min_max_init_plans(root: Root) {
+    let (level, parent) = (root.read(), root.read().parent_root);
+    // Every other level has a final relation.
+    if !level.upper_rels[pg_sys::UpperRelationKind::UPPERREL_FINAL as usize].is_null()
+        || parent.is_null()
+    {
+        return;
+    }
+    // SAFETY: The fields are planner structures. The parent's plan is not finished yet.
+    unsafe {
+        let mut outer_parameters = pg_sys::bms_copy(level.outer_params);
+        for init_plan in read_list::<pg_sys::SubPlan>(level.init_plans) {
+            for id in read_integers(init_plan.read().setParam) {
+                outer_parameters = pg_sys::bms_add_member(outer_parameters, id);
+            }
+        }
+        (*parent).init_plans = pg_sys::list_union_ptr((*parent).init_plans, level.init_plans);
+        (*root.as_ptr()).outer_params = outer_parameters;
+        (*root.as_ptr()).init_plans = std::ptr::null_mut();
     }
 }
 

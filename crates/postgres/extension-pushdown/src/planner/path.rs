@@ -394,6 +394,7 @@ unsafe extern "C-unwind" fn create_scan_plan(
     super::init_plans::adopt_init_plans(root, &fragment);
     fragment.harmless_parameter_ids = list_harmless_parameters(root, &fragment.runtime_constants);
     create_local_plans(root, &fragment.source);
+    super::init_plans::lift_min_max_init_plans(root);
     for rel in list_enclosing_relations(root, rel) {
         for note in read_state(rel, |state| state.notes.clone()).unwrap_or_default() {
             insert_unique(&mut fragment.notes, note);

@@ -101,7 +101,7 @@ impl Translator {
         nodes: &[Expr],
         collation: Oid,
     ) -> Result<Expression, Unsupported> {
-        use TextFunction::{Position, Replace, SplitPart, StartsWith, Substring};
+        use TextFunction::{Position, Replace, SplitPart, StartsWith};
 
         let mut arguments = self.translate_expressions(nodes)?;
         let data_type = get_expression_type(nodes[0]);
@@ -116,8 +116,7 @@ impl Translator {
                         | JsonbFunction::ListKeys
                         | JsonbFunction::ListMembers { .. }
                 )
-                | ScalarFunction::Text(SplitPart | Substring)
-        );
+        ) || matches!(&function, ScalarFunction::Text(function) if function.can_fail());
         match &mut function {
             ScalarFunction::Text(function) => {
                 check_utf8_encoding()?;

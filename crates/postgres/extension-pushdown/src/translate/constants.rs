@@ -96,25 +96,25 @@ impl Translator {
         })
     }
 
-    /// Pairs each run-time constant that has a value with a `Const` node.
+    /// Pairs each run-time constant that may prune partitions with a `Const` node.
     pub(super) fn list_known_constants(&self) -> Vec<(Expr, Expr)> {
         let bind_value = |(&node, &value)| match value {
             // SAFETY: Each value has the type of its expression.
             ConstantValue::Known(value) => Some((node, unsafe { build_constant(node, value) })),
             _ => None,
         };
-        let values = self.runtime_values.iter().flatten();
-        (self.runtime_constants.iter().zip(values))
+        (self.runtime_constants.iter().zip(&self.pruning_values))
             .filter_map(bind_value)
             .collect()
     }
 }
 
 /// # Safety
-/// `runtime_values` must be the values of the fragment's run-time constants.
+/// `runtime_values` and `pruning_values` must be values of the fragment's run-time constants.
 pub unsafe fn translate_fragment(
     fragment: &Fragment,
     runtime_values: Vec<ConstantValue>,
+    pruning_values: Vec<ConstantValue>,
     local_rows: Rc<LocalRows>,
     unreached_inputs: Vec<*const Source>,
     own_writes: crate::own_writes::OwnWrites,
@@ -123,6 +123,7 @@ pub unsafe fn translate_fragment(
         shared_ctes: super::SharedCtes::from_fragment(fragment),
         runtime_constants: fragment.runtime_constants.clone(),
         runtime_values: Some(runtime_values),
+        pruning_values,
         local_rows,
         unreached_inputs,
         own_writes,

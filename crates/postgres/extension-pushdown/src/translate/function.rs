@@ -91,7 +91,14 @@ impl Translator {
             Function::Negate => Ok(Expression::Negate(Box::new(
                 self.translate_expression(arguments[0])?,
             ))),
-            Function::Cast => Ok(self.translate_operand(arguments[0])?.cast_to(result_type)),
+            Function::Cast => {
+                let mut operand = self.translate_operand(arguments[0])?;
+                // Without this cast, scan nodes would skip the range check of the `timestamp`.
+                if let Expression::ConvertTimeZone { .. } = operand.expression {
+                    operand.expression = operand.expression.cast_to(operand.data_type);
+                }
+                Ok(operand.cast_to(result_type))
+            }
             Function::ConvertTimeZone => {
                 self.translate_time_zone_conversion(arguments, result_type)
             }

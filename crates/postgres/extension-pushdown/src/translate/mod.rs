@@ -50,7 +50,7 @@ pub use self::postgres_function::{
     SETTING_NAMES, has_impure_call, is_pure_expression, is_user_function_call,
 };
 use self::shared_cte::SharedCtes;
-pub use self::source::check_join_key;
+pub use self::source::{build_filter, check_join_key};
 pub use self::system_columns::{
     ADDRESS_ATTRIBUTE, LEAF_INDEX_ATTRIBUTE, TABLE_OID_ATTRIBUTE, TUPLE_ID_ATTRIBUTE,
 };
@@ -91,6 +91,8 @@ struct Translator {
     runtime_constants: Vec<Expr>,
     /// The values of `runtime_constants`, or `None` during planning.
     runtime_values: Option<Vec<ConstantValue>>,
+    /// Those of `runtime_values` that may prune partitions.
+    pruning_values: Vec<ConstantValue>,
     missing_values: MissingValues,
     /// The join inputs whose rows cannot affect the result.
     unreached_inputs: Vec<*const crate::source::Source>,

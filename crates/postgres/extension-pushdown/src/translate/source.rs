@@ -164,9 +164,7 @@ impl Translator {
         let mut inputs = Vec::new();
         for (&leaf_oid, leaf_index) in leaf_oids.iter().zip(0..) {
             let scan = describe_table_scan(table, leaf_oid, &attribute_numbers);
-            let input = (self.own_writes).plan_scan(leaf_oid, scan, |rows| {
-                build_filter(rows, leaf_predicates.to_vec())
-            })?;
+            let input = (self.own_writes).plan_scan(leaf_oid, scan, leaf_predicates)?;
             let constants = leaf_columns
                 .iter()
                 .map(|column| match column.attribute_number {
@@ -460,7 +458,7 @@ pub(super) fn build_append(mut inputs: Vec<Plan>) -> Plan {
     }
 }
 
-pub(super) fn build_filter(input: Plan, predicates: Vec<Expression>) -> Plan {
+pub fn build_filter(input: Plan, predicates: Vec<Expression>) -> Plan {
     if predicates.is_empty() {
         return input;
     }

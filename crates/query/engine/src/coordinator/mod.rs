@@ -33,6 +33,7 @@ pub use self::runner::{FragmentRunner, StageLimits, Task, TaskNode};
 use self::sort::SortedOutput;
 use self::stage::Branch;
 use self::trace::TracingRunner;
+use self::uniqueness::streams_from_aggregation;
 use crate::fragment::{Mode, split_top_n};
 use crate::plan_compiler::CompiledPlan;
 use crate::result_batch::send_chunk;
@@ -73,8 +74,10 @@ pub fn execute_query(
         }
         (result, _) => result?,
     };
+    // The client does not mask the errors of an aggregation, so they must precede the first row.
+    let can_stream = !streams_from_aggregation(plan)?;
     let (mut scans, others): (Vec<_>, Vec<_>) =
-        branches.into_iter().partition(Branch::reads_shards);
+        (branches.into_iter()).partition(|branch| can_stream && branch.reads_shards());
     let rows = coordinator.materialize_branches(others, &types, &all_columns)?;
     let rows = coordinator.copy_to_coordinator(&rows)?;
     coordinator.prepare_streams(&mut scans)?;

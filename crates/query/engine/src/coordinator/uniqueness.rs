@@ -56,6 +56,18 @@ pub fn is_unique_column(plan: &Plan, index: usize, nulls: Nulls) -> bool {
     }
 }
 
+/// Tells whether rows of `plan` come from an aggregation that becomes a projection.
+pub fn streams_from_aggregation(plan: &Plan) -> Result<bool> {
+    match plan {
+        Plan::Aggregate { .. } => Ok(remove_redundant_aggregation(plan)?.is_some()),
+        Plan::HashJoin { probe, .. } => streams_from_aggregation(probe),
+        Plan::TopN { .. } | Plan::Window { .. } => Ok(false),
+        _ => (plan.list_inputs().into_iter()).try_fold(false, |is_found, input| {
+            Ok(is_found || streams_from_aggregation(input)?)
+        }),
+    }
+}
+
 /// If `plan` is an aggregation in which each group has one row, returns an equivalent projection.
 pub fn remove_redundant_aggregation(plan: &Plan) -> Result<Option<Plan>> {
     let Plan::Aggregate {

@@ -110,7 +110,8 @@ impl RangeOperands {
     ) -> Result<Option<RangeOperands>> {
         let compiler = ExpressionCompiler::new(pair_types);
         let (mut values, mut limits) = ([None, None], [None, None]);
-        let ranges = conditions.iter().rev();
+        // A row for which an operand fails is not narrowed, so a mask still gets its error.
+        let ranges = conditions.iter().rev().map(Expression::strip_mask);
         for range in ranges.filter_map(|condition| parse_condition(condition, probe_width)) {
             let value = compiler.compile_scalar(range.value)?;
             let limit = compiler.compile_scalar(range.limit)?;

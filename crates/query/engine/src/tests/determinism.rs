@@ -191,20 +191,24 @@ fn ties_of_windows_are_deterministic() {
     }
 }
 
+pub fn add_addresses(mut tables: Vec<Vec<crate::Morsel>>) -> Vec<Vec<crate::Morsel>> {
+    for (morsel, block) in tables.iter_mut().flatten().zip(0..) {
+        let offsets = (1..=morsel.row_count as u16).rev();
+        let addresses = offsets.map(|offset| ScanColumn::encode_address(block * 99, offset));
+        let addresses =
+            lakeshared_columnar::Column::from_integers(&Vec::from_iter(addresses), None, None);
+        morsel.columns.push(addresses.into());
+    }
+    tables
+}
+
 #[test]
 fn a_sort_without_keys_gives_any_plan_one_order() {
     for seed in 0..400 {
         let mut generator = StagedGenerator::new(seed);
         let input = generator.generate_plan(seed as usize % 4);
         let expected = interpret_plan(&input, &generator.rows).unwrap();
-        let mut tables = generator.tables.clone();
-        for (morsel, block) in tables.iter_mut().flatten().zip(0..) {
-            let offsets = (1..=morsel.row_count as u16).rev();
-            let addresses = offsets.map(|offset| ScanColumn::encode_address(block * 99, offset));
-            let addresses =
-                lakeshared_columnar::Column::from_integers(&Vec::from_iter(addresses), None, None);
-            morsel.columns.push(addresses.into());
-        }
+        let mut tables = add_addresses(generator.tables.clone());
         let results = [(1, 1), (3, 1000)].map(|(node_count, estimated_row_count)| {
             tables.iter_mut().for_each(|morsels| morsels.reverse());
             let plan = break_ties_by_identity(Plan::Sort {

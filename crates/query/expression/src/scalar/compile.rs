@@ -177,6 +177,12 @@ impl ExpressionCompiler<'_> {
                     ScalarKind::Conditional(Conditional::Coalesce(operands)),
                 )
             }
+            Expression::Cast {
+                operand,
+                target_type: DataType::Date,
+            } if matches!(**operand, Expression::ConvertTimeZone { .. }) => {
+                self.compile_local_date(operand)?
+            }
             &Expression::Cast {
                 ref operand,
                 target_type,
@@ -478,6 +484,20 @@ impl ExpressionCompiler<'_> {
             data_type,
             ScalarKind::ConvertTimeZone { operand, time_zone },
         ))
+    }
+
+    /// The local `Timestamp`, which `conversion` would return, can be out of range.
+    fn compile_local_date(&self, conversion: &Expression) -> Result<(DataType, ScalarKind)> {
+        let Expression::ConvertTimeZone { operand, time_zone } = conversion else {
+            unreachable!("the caller passes a conversion")
+        };
+        let time_zone = Some(time_zone.clone());
+        let (operand, function) = self.compile_date_function(DateUnit::Day, operand, &time_zone)?;
+        let midnight = Scalar {
+            data_type: DataType::Timestamp,
+            kind: ScalarKind::LocalStart { operand, function },
+        };
+        Ok((DataType::Date, ScalarKind::Cast(Box::new(midnight))))
     }
 
     fn compile_date_function(

@@ -14,8 +14,8 @@ impl MaskScope {
         keys: &[Expression],
         aggregates: &[Aggregate],
         exclusion: Exclusion,
-    ) -> MaskedRows {
-        let rows = self.mask_plan(input, choose_input_exclusion(exclusion));
+    ) -> Option<MaskedRows> {
+        let rows = self.mask_plan(input, choose_input_exclusion(exclusion))?;
         let (key_count, mut keys, mut calls) =
             (keys.len(), rows.read_all(keys), aggregates.to_vec());
         let (mut error_calls, mut value_errors) = (Vec::new(), vec![None; key_count]);
@@ -38,7 +38,7 @@ impl MaskScope {
             let mut error = None;
             if exclusion == Exclusion::Join {
                 error = coalesce_errors([rows.row_error.clone(), catch_call_error(call)]);
-                list_operands(call).for_each(|operand| *operand = ignore_error(operand));
+                skip_failing_rows(call);
             }
             value_errors.push(error.map(&mut add_minimum));
         }
@@ -62,7 +62,7 @@ impl MaskScope {
                 *value_error = coalesce_errors([error.clone(), value_error.take()]);
             }
         }
-        groups
+        Some(groups)
     }
 
     pub(super) fn mask_window(
@@ -70,11 +70,13 @@ impl MaskScope {
         input: &Plan,
         window: &Window,
         exclusion: Exclusion,
-    ) -> MaskedRows {
-        let rows = self.mask_plan(input, choose_input_exclusion(exclusion));
+    ) -> Option<MaskedRows> {
+        let rows = self.mask_plan(input, choose_input_exclusion(exclusion))?;
         let mut window = window.clone();
         if exclusion != Exclusion::Join || !rows.has_errors() {
-            return MaskedRows::new(rows.raise_value_errors().add_window(window));
+            return Some(MaskedRows::new(
+                rows.raise_value_errors().add_window(window),
+            ));
         }
         let (mut rows, partition_columns) =
             (rows.project_columns(), window.partition_columns.clone());
@@ -105,7 +107,7 @@ impl MaskScope {
             rows.add_row_error(error);
             spread_row_error(&mut rows, &partition_columns);
         }
-        rows
+        Some(rows)
     }
 
     /// A row that may not exist matters only if it is among the first rows.
@@ -115,21 +117,24 @@ impl MaskScope {
         keys: &[SortKey],
         row_count: usize,
         exclusion: Exclusion,
-    ) -> MaskedRows {
-        let rows = self.mask_plan(input, exclusion.max(Exclusion::FilterOrLimit));
+    ) -> Option<MaskedRows> {
+        let rows = self.mask_plan(input, exclusion.max(Exclusion::FilterOrLimit))?;
         let add_top_n = |input, keys| Plan::TopN {
             input: Box::new(input),
             keys,
             row_count,
         };
         if !rows.has_errors() {
-            return MaskedRows::new(add_top_n(rows.raise_value_errors(), keys.to_vec()));
+            return Some(MaskedRows::new(add_top_n(
+                rows.raise_value_errors(),
+                keys.to_vec(),
+            )));
         }
         let (mut rows, mut keys) = (rows.project_columns(), keys.to_vec());
         let key_error = sort_errors_first(&mut rows, &mut keys);
         rows.add_row_error(key_error);
         spread_row_error(&mut rows, &[]);
-        rows.add_operator(|input| add_top_n(input, keys))
+        Some(rows.add_operator(|input| add_top_n(input, keys)))
     }
 }
 
@@ -176,6 +181,23 @@ fn choose_input_exclusion(exclusion: Exclusion) -> Exclusion {
 
 fn list_operands(call: &mut Aggregate) -> impl Iterator<Item = &mut Expression> {
     call.filter.iter_mut().chain(&mut call.argument)
+}
+
+/// The engine takes a `DISTINCT` argument apart, so that must keep its form.
+fn skip_failing_rows(call: &mut Aggregate) {
+    match catch_call_error(call).filter(|_| call.is_distinct) {
+        Some(error) => {
+            let filter = call
+                .filter
+                .as_ref()
+                .map_or(Expression::from_boolean(true), ignore_error);
+            call.filter = Some(Expression::And(vec![
+                filter,
+                Expression::IsNull(Box::new(error)),
+            ]));
+        }
+        None => list_operands(call).for_each(|operand| *operand = ignore_error(operand)),
+    }
 }
 
 fn catch_call_error(call: &Aggregate) -> Option<Expression> {

@@ -7,9 +7,6 @@ use crate::Expression::{self, Column};
 use crate::JoinKind::{self, *};
 use crate::{Aggregate, Plan};
 
-/// A masked full join repeats its inputs, so the plan grows exponentially with their nesting.
-const MAX_NESTED_FULL_JOIN_COUNT: usize = 3;
-
 /// One input of a join.
 #[derive(Clone)]
 struct Side {
@@ -19,7 +16,7 @@ struct Side {
 }
 
 impl MaskScope {
-    pub(super) fn mask_join(self, plan: &Plan, exclusion: Exclusion) -> MaskedRows {
+    pub(super) fn mask_join(self, plan: &Plan, exclusion: Exclusion) -> Option<MaskedRows> {
         let Plan::HashJoin {
             kind,
             probe,
@@ -35,33 +32,25 @@ impl MaskScope {
             true => build.is_unique_key(&build_keys),
             false => probe.is_unique_key(&probe_keys),
         };
-        let probe = Side::new(self.mask_plan(probe, Exclusion::Join), &probe_keys);
-        let build_rows = match self {
-            MaskScope::StreamingOperators => MaskedRows::new(Plan::clone(build)),
-            MaskScope::AllOperators => self.mask_plan(build, Exclusion::Join),
+        let probe = Side::new(self.mask_plan(probe, Exclusion::Join)?, &probe_keys);
+        let build = match self {
+            MaskScope::StreamingOperators => Side::from_unmasked_plan(build, build_keys),
+            MaskScope::AllOperators => {
+                Side::new(self.mask_plan(build, Exclusion::Join)?, &build_keys)
+            }
         };
-        let build = Side::new(build_rows, &build_keys);
-        // Without keys, a masked condition would prevent the index of a range join.
+        // Without keys, a mask would test all pairs before it reports a missing value.
         let raises_errors = self == MaskScope::StreamingOperators
-            && (keys.is_empty()
+            && ((keys.is_empty() && conditions.iter().any(Expression::has_missing_value))
                 || (exclusion == Exclusion::None
                     && matches!(kind, Inner | Left | Right)
                     && probe.rows.row_error.is_none()));
         let searched_side = if kind.is_streaming() { &build } else { &probe };
         let has_known_matches = searched_side.rows.row_error.is_none()
             && (raises_errors || !can_match_fail(&probe, &build, conditions));
-        match kind {
-            Full if !(has_known_matches && build.rows.row_error.is_none())
-                && count_nested_full_joins(plan) <= MAX_NESTED_FULL_JOIN_COUNT =>
-            {
+        Some(match kind {
+            Full if !(has_known_matches && build.rows.row_error.is_none()) => {
                 self.mask_full_join(probe, build, conditions)
-            }
-            Full => {
-                let [probe, build] = [probe, build].map(|side| Side {
-                    rows: side.rows.raise_row_error(),
-                    ..side
-                });
-                join_sides(Full, probe, &build, |pairs| pairs.read_all(conditions))
             }
             _ if has_known_matches => {
                 join_sides(*kind, probe, &build, |pairs| pairs.read_all(conditions))
@@ -70,7 +59,7 @@ impl MaskScope {
                 self.mask_swapped_join(*kind, probe, build, conditions, is_unique)
             }
             _ => self.mask_matches(*kind, probe, build, conditions, is_unique),
-        }
+        })
     }
 
     /// Returns the rows of a left join, and then the build rows without a match.
@@ -158,7 +147,8 @@ impl MaskScope {
         if kind == NullAwareMark {
             build_error = coalesce_errors([build.rows.row_error.clone(), build_error]);
         }
-        if self == MaskScope::AllOperators && (error.is_some() || build_error.is_some()) {
+        // For a streaming join, the summary would delay each query whose probe key can fail.
+        if build_error.is_some() || (error.is_some() && self == MaskScope::AllOperators) {
             let arguments = [
                 Expression::from_boolean(true),
                 build_error.unwrap_or_else(build_absent_error),
@@ -186,6 +176,15 @@ impl MaskScope {
 }
 
 impl Side {
+    /// `plan` also computes the keys that can fail, so their errors precede the join's first row.
+    fn from_unmasked_plan(plan: &Plan, mut keys: Vec<Expression>) -> Side {
+        let mut rows = MaskedRows::new(plan.clone());
+        for key in keys.iter_mut().filter(|key| key.can_fail()) {
+            *key = rows.append_column(key.clone());
+        }
+        Side { rows, keys }
+    }
+
     fn new(rows: MaskedRows, keys: &[Expression]) -> Side {
         let keys = rows.read_all(keys);
         Side { rows, keys }
@@ -195,11 +194,6 @@ impl Side {
         self.rows.plan = self.rows.plan.add_filter(vec![predicate]);
         self
     }
-}
-
-fn count_nested_full_joins(plan: &Plan) -> usize {
-    let input_counts = plan.list_inputs().into_iter().map(count_nested_full_joins);
-    usize::from(matches!(plan, Plan::HashJoin { kind: Full, .. })) + input_counts.max().unwrap_or(0)
 }
 
 /// Returns the expressions for a pair of rows, with the plan of `probe`.
@@ -280,7 +274,7 @@ fn join_possible_pairs(
 fn mask_existence_test(
     kind: JoinKind,
     probe: Side,
-    build: Side,
+    mut build: Side,
     conditions: &[Expression],
     key_error: Option<Expression>,
 ) -> MaskedRows {
@@ -294,7 +288,11 @@ fn mask_existence_test(
     let mark_kind = if kind == NullAwareMark { kind } else { Mark };
     let (keys, probe_width) = (probe.keys.clone(), probe.rows.values.len());
     let rows = join_sides(mark_kind, probe, &certain_rows, |pairs| {
-        pairs.read_all(conditions)
+        pairs
+            .read_all(conditions)
+            .iter()
+            .map(ignore_error)
+            .collect()
     });
     let mut probe = Side { rows, keys };
     let mark = probe.rows.values.remove(probe_width);
@@ -305,13 +303,12 @@ fn mask_existence_test(
         None if !can_condition_fail => (probe.rows, None),
         Some(error) if conditions.is_empty() => join_errors_by_key(probe, build, error),
         _ => {
+            // As a key, this saves all pairs of a row that has a certain match.
+            probe.keys.push(is_unmatched.clone());
+            build.keys.push(Expression::from_boolean(true));
             let (mut rows, _, error) =
                 join_possible_pairs(Left, probe, build, conditions, |error| {
-                    let has_error = error.map(Expression::test_not_null);
-                    has_error
-                        .into_iter()
-                        .chain([is_unmatched.clone()])
-                        .collect()
+                    Vec::from_iter(error.map(Expression::test_not_null))
                 });
             // The join repeats a probe row for each of its errors.
             rows.add_row_error(error.clone());

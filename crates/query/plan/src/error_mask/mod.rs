@@ -44,8 +44,9 @@ pub struct RowConsumer {
     pub can_stop_early: bool,
 }
 
-/// If `consumer` can exclude a row, it gets the row's error and must raise it.
-pub fn mask_errors(plan: &Plan, scope: MaskScope, consumer: RowConsumer) -> MaskedPlan {
+/// If `consumer` can exclude a row, it gets the row's error and must raise it. Returns `None` if the
+/// result would be too large.
+pub fn mask_errors(plan: &Plan, scope: MaskScope, consumer: RowConsumer) -> Option<MaskedPlan> {
     let returns_errors = consumer.has_filter || consumer.can_stop_early;
     let exclusion = match returns_errors {
         true => Exclusion::FilterOrLimit,
@@ -54,62 +55,70 @@ pub fn mask_errors(plan: &Plan, scope: MaskScope, consumer: RowConsumer) -> Mask
     let mut rows = match plan {
         // Raising these errors directly saves a second evaluation.
         Plan::Project { input, expressions } if !returns_errors => {
-            let rows = scope.mask_plan(input, exclusion);
+            let rows = scope.mask_plan(input, exclusion)?;
             let expressions = rows.read_all(expressions);
             MaskedRows::new(rows.plan.add_projection(expressions))
         }
-        _ => scope.mask_plan(plan, exclusion),
+        _ => scope.mask_plan(plan, exclusion)?,
     };
     // A filter of the client must not read an unknown value.
     if returns_errors && !consumer.has_filter {
         let value_errors = rows.value_errors.iter_mut().map(Option::take);
         rows.row_error = coalesce_errors([rows.row_error].into_iter().chain(value_errors));
     }
-    MaskedPlan {
+    Some(MaskedPlan {
         has_error_column: rows.row_error.is_some(),
         plan: rows.raise_value_errors(),
-    }
+    })
 }
 
 impl MaskScope {
     /// With `Exclusion::None`, the result has no row error.
-    fn mask_plan(self, plan: &Plan, exclusion: Exclusion) -> MaskedRows {
+    fn mask_plan(self, plan: &Plan, exclusion: Exclusion) -> Option<MaskedRows> {
         let rows = match plan {
             _ if self == MaskScope::StreamingOperators && !plan.is_streaming() => {
                 MaskedRows::new(plan.clone())
             }
-            Plan::Filter { input, predicates } => self.mask_filter(input, predicates, exclusion),
+            Plan::Filter { input, predicates } => self.mask_filter(input, predicates, exclusion)?,
             Plan::Project { input, expressions } => {
-                mask_projection(self.mask_plan(input, exclusion), expressions)
+                mask_projection(self.mask_plan(input, exclusion)?, expressions)
             }
-            Plan::Append(inputs) => MaskedRows::concatenate(Vec::from_iter(
+            Plan::Append(inputs) => MaskedRows::concatenate(Option::from_iter(
                 inputs.iter().map(|input| self.mask_plan(input, exclusion)),
-            )),
-            Plan::HashJoin { .. } => self.mask_join(plan, exclusion),
+            )?),
+            // It has evaluated all of its expressions once before its first row.
+            Plan::HashJoin { kind, .. }
+                if self == MaskScope::StreamingOperators && !kind.is_streaming() =>
+            {
+                MaskedRows::new(plan.clone())
+            }
+            Plan::HashJoin { .. } => self.mask_join(plan, exclusion).filter(|rows| {
+                self == MaskScope::StreamingOperators || is_within_size_limit(&rows.plan, plan)
+            })?,
             Plan::Unnest { input, unnest } => {
                 let exclusion = exclusion.max(Exclusion::FilterOrLimit);
-                mask_unnest(self.mask_plan(input, exclusion), unnest)
+                mask_unnest(self.mask_plan(input, exclusion)?, unnest)
             }
             // All occurrences must get the same plan.
-            Plan::Shared(input) => (self.mask_plan(input, Exclusion::Join))
+            Plan::Shared(input) => (self.mask_plan(input, Exclusion::Join)?)
                 .add_operator(|input| Plan::Shared(Box::new(input))),
             Plan::Aggregate {
                 input,
                 keys,
                 aggregates,
-            } => self.mask_aggregation(input, keys, aggregates, exclusion),
-            Plan::Window { input, window } => self.mask_window(input, window, exclusion),
+            } => self.mask_aggregation(input, keys, aggregates, exclusion)?,
+            Plan::Window { input, window } => self.mask_window(input, window, exclusion)?,
             Plan::TopN {
                 input,
                 keys,
                 row_count,
-            } => self.mask_top_n(input, keys, *row_count, exclusion),
+            } => self.mask_top_n(input, keys, *row_count, exclusion)?,
             Plan::Sort {
                 input,
                 keys,
                 estimated_row_count,
             } => MaskedRows::new(Plan::Sort {
-                input: Box::new(self.mask_plan(input, Exclusion::None).raise_value_errors()),
+                input: Box::new(self.mask_plan(input, Exclusion::None)?.raise_value_errors()),
                 keys: keys.clone(),
                 estimated_row_count: *estimated_row_count,
             }),
@@ -118,10 +127,10 @@ impl MaskScope {
             | Plan::Intermediate { .. }
             | Plan::RankFilter { .. } => MaskedRows::new(plan.clone()),
         };
-        match exclusion {
+        Some(match exclusion {
             Exclusion::None => rows.raise_row_error(),
             _ => rows,
-        }
+        })
     }
 
     fn mask_filter(
@@ -129,19 +138,29 @@ impl MaskScope {
         input: &Plan,
         predicates: &[Expression],
         exclusion: Exclusion,
-    ) -> MaskedRows {
-        let rows = self.mask_plan(input, exclusion.max(Exclusion::FilterOrLimit));
+    ) -> Option<MaskedRows> {
+        let rows = self.mask_plan(input, exclusion.max(Exclusion::FilterOrLimit))?;
         let predicates = rows.read_all(predicates);
         if exclusion == Exclusion::None {
-            return rows.add_operator(|input| input.add_filter(predicates));
+            return Some(rows.add_operator(|input| input.add_filter(predicates)));
         }
         let tests = predicates.iter().map(pass_on_error).collect();
         let mut rows = rows.add_operator(|input| input.add_filter(tests));
         let error = coalesce_errors(predicates.iter().map(catch_error));
         let error = error.map(|error| rows.append_column(error));
         rows.add_row_error(error);
-        rows
+        Some(rows)
     }
+}
+
+/// A masked join can repeat its inputs, so nested ones make a plan exponential.
+fn is_within_size_limit(masked_plan: &Plan, plan: &Plan) -> bool {
+    const MAX_GROWTH_FACTOR: usize = 8;
+    const GROWTH_LIMIT_BYTES: [usize; 2] = [256 << 10, 8 << 20];
+    let [masked_size, size] = [masked_plan, plan]
+        .map(|plan| postcard::experimental::serialized_size(plan).expect("a plan is serializable"));
+    let [min_limit, max_limit] = GROWTH_LIMIT_BYTES;
+    masked_size <= size + (size * MAX_GROWTH_FACTOR).clamp(min_limit, max_limit)
 }
 
 fn mask_projection(mut rows: MaskedRows, expressions: &[Expression]) -> MaskedRows {

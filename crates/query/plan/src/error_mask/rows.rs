@@ -2,7 +2,7 @@
 
 use super::build_absent_error;
 use crate::Expression::{self, Column};
-use crate::{ErrorFunction, Plan};
+use crate::{ErrorFunction, Plan, ScalarFunction};
 
 /// All expressions are over the output of `plan`, and cannot fail.
 #[derive(Clone)]
@@ -34,6 +34,37 @@ pub fn pass_on_error(condition: &Expression) -> Expression {
     match condition.can_fail() {
         true => replace_null(ignore_error(&replace_null(condition.clone(), false)), true),
         false => condition.clone(),
+    }
+}
+
+impl Expression {
+    /// Removes the mask of a condition. Where the result does not fail, it is true exactly if `self` is.
+    pub fn strip_mask(&self) -> &Expression {
+        match self {
+            Expression::Coalesce(operands) => match &operands[..] {
+                [condition, default] if *default == Expression::from_boolean(false) => {
+                    condition.strip_mask()
+                }
+                // Only an error makes the argument of this `Try` NULL.
+                [
+                    Expression::Call {
+                        function: ScalarFunction::Error(ErrorFunction::Try),
+                        arguments,
+                    },
+                    _,
+                ] if matches!(&arguments[..], [Expression::Coalesce(operands)]
+                        if operands.last() == Some(&Expression::from_boolean(false))) =>
+                {
+                    arguments[0].strip_mask()
+                }
+                _ => self,
+            },
+            Expression::Call {
+                function: ScalarFunction::Error(ErrorFunction::Try),
+                arguments,
+            } if arguments.len() == 1 => arguments[0].strip_mask(),
+            _ => self,
+        }
     }
 }
 

@@ -45,6 +45,7 @@ pub fn compute_time_bounds(
             operand,
             target_type,
         } => match (compute_operand(operand)?, *target_type) {
+            ((Timestamp, min, max), Timestamp) => (Timestamp, min, max),
             ((Date, min, max), Timestamp) => {
                 (Timestamp, min * MICROS_PER_DAY, max * MICROS_PER_DAY)
             }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use lakeshared_plan::{
-    CacheUse, MISSING_VALUE_SQLSTATE, MaskScope, Plan, Query, RowConsumer, ScanError,
+    CacheUse, MISSING_VALUE_SQLSTATE, MaskScope, Plan, Query, RowConsumer, RowOrder, ScanError,
     UNMASKABLE_SQLSTATE, mask_errors,
 };
 use lakeshared_types::Lsn;
@@ -17,6 +17,7 @@ use crate::executor::hidden_rows::may_test_toasted_value;
 use crate::executor::raise_scan_error;
 use crate::executor::replay::Recording;
 use crate::executor::row_stream::RowStream;
+use crate::executor::switch::hash_parser_settings;
 use crate::fragment::Fragment;
 use crate::nodes::Pointer;
 use crate::order_sensitivity::is_fragment_order_sensitive;
@@ -58,6 +59,23 @@ pub struct Attempts {
     /// A constant that the last request lacked.
     pub missing_index: Option<usize>,
     masks_all_operators: bool,
+    /// The request that returned the first row, if it was sorted so that another one can resume it.
+    first_request: Option<SortedRequest>,
+}
+
+struct SortedRequest {
+    sequence: RowSequence,
+    /// A later request prunes partitions only with these, since its tables decide the order.
+    constant_values: Vec<ConstantValue>,
+}
+
+/// Two sorted requests of one scan return the same rows in the same order if this is equal.
+#[derive(PartialEq)]
+struct RowSequence {
+    order: RowOrder,
+    masks_all_operators: bool,
+    /// A cursor's session can change them between two fetches.
+    settings_hash: u64,
 }
 
 impl ColumnarScan {
@@ -230,9 +248,18 @@ impl ColumnarScan {
         }
     }
 
+    fn list_constant_values(&self) -> Vec<ConstantValue> {
+        Vec::from_iter(self.runtime_constants.iter().map(|constant| constant.value))
+    }
+
     /// `fragment` must have the run-time constants of the scan's own fragment.
     fn translate_fragment(&self, fragment: &Fragment) -> Result<Translation, Unsupported> {
-        let values = self.runtime_constants.iter().map(|constant| constant.value);
+        let pruning_values = match &self.attempts.first_request {
+            Some(request) if self.attempts.returned_row_count > 0 => {
+                request.constant_values.clone()
+            }
+            _ => self.list_constant_values(),
+        };
         let (rows, unreached_inputs) =
             (&self.local_inputs.rows, &self.join_guards.unreached_inputs);
         // SAFETY: These are the values of the fragment's constants, and the context is the node's.
@@ -242,7 +269,8 @@ impl ColumnarScan {
             row_memory.switch_to(|_| {
                 translate_fragment(
                     fragment,
-                    values.collect(),
+                    self.list_constant_values(),
+                    pruning_values,
                     rows.clone(),
                     unreached_inputs.clone(),
                     OwnWrites::new(Pointer::new((*self.node.read().ss.ps.state).es_snapshot)),
@@ -289,15 +317,37 @@ impl ColumnarScan {
         }
     }
 
+    /// Returns whether the request for `plan` skips returned rows, or a later one may skip its rows. It
+    /// must then be sorted. Fails unless the rows to skip are those that were returned.
+    fn prepare_resumption(&mut self, plan: &Plan) -> Result<bool, ScanError> {
+        let describe_sequence = || RowSequence {
+            order: plan.describe_row_order(),
+            masks_all_operators: self.attempts.masks_all_operators,
+            settings_hash: hash_parser_settings(),
+        };
+        if self.attempts.returned_row_count == 0 {
+            self.attempts.first_request = self.attempts.missing_index.map(|_| SortedRequest {
+                sequence: describe_sequence(),
+                constant_values: self.list_constant_values(),
+            });
+            return Ok(self.attempts.first_request.is_some());
+        }
+        match &self.attempts.first_request {
+            Some(request) if request.sequence == describe_sequence() => Ok(true),
+            _ => Err(ScanError::Refused(
+                "the scan cannot resume, because a setting or its plan has changed since its first row"
+                    .to_owned(),
+            )),
+        }
+    }
+
     fn start_stream(&mut self, lsn: Lsn, mut plan: Plan) -> Result<(), ScanError> {
+        let may_resume = self.prepare_resumption(&plan)?;
         let (attempts, fragment) = (&self.attempts, &self.fragment);
         let consumer = RowConsumer {
             has_filter: !self.node.read().ss.ps.qual.is_null(),
             can_stop_early: fragment.tuple_fraction > 0.0,
         };
-        // A later attempt can skip the returned rows only if it has the same order.
-        let may_resume = attempts.returned_row_count > 0
-            || (attempts.missing_index.is_some() && plan.is_streaming());
         let scope = match attempts.masks_all_operators {
             true => Some(MaskScope::AllOperators),
             // With a mask, a condition of the user could test a row for which the view's own fails.
@@ -306,7 +356,11 @@ impl ColumnarScan {
         };
         let mut error_column = None;
         if let Some(scope) = scope {
-            let masked = mask_errors(&plan, scope, consumer);
+            let Some(masked) = mask_errors(&plan, scope, consumer) else {
+                let reason = "a row failed, and the plan with error masks is too large".to_owned();
+                self.phase = Phase::RowPath { reason };
+                return Ok(());
+            };
             error_column = masked.has_error_column.then(|| plan.count_columns());
             plan = masked.plan;
         }

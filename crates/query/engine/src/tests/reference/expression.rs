@@ -117,6 +117,25 @@ impl<'a> Scope<'a> {
             }
             Expression::Cast {
                 operand,
+                target_type: DataType::Date,
+            } if let Expression::ConvertTimeZone { operand: time, .. } = &**operand => {
+                let date = apply_strictly(operand, Some(DataType::Date), &|value| {
+                    cast_value(value, DataType::Date)
+                });
+                // Only the date of a local time that is out of range needs the engine.
+                date.or_else(|_| {
+                    apply_strictly(time, Some(DataType::Date), &|(data_type, value)| {
+                        let constant = create_constant(data_type, value);
+                        evaluate_constant(
+                            &expression.replace_parts(&mut |part| {
+                                (part == &**time).then(|| constant.clone())
+                            }),
+                        )
+                    })
+                })
+            }
+            Expression::Cast {
+                operand,
                 target_type,
             } => apply_strictly(operand, Some(*target_type), &|value| {
                 cast_value(value, *target_type)
@@ -171,12 +190,16 @@ fn apply_to_constant(function: &Expression, (data_type, value): Typed) -> Result
     {
         **operand = create_constant(data_type, value);
     }
+    evaluate_constant(&function)
+}
+
+fn evaluate_constant(function: &Expression) -> Result<Datum> {
     let batch = Batch {
         columns: Vec::new(),
         selection: Bitmap::new(1, true),
     };
     let vector = ExpressionCompiler::new(&[])
-        .compile_scalar(&function)?
+        .compile_scalar(function)?
         .evaluate(&batch, &batch.selection)?;
     Ok(vector.get_value(0).to_datum())
 }

@@ -1,0 +1,192 @@
+"""Error masks lose no error and no deferred constant, and a resumed scan returns each row once."""
+
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness.differential.compare import get_outcome, list_columnar_scans
+
+SETUP_SQL = """
+    CREATE TABLE dealers AS SELECT generate_series(1, 2000) AS id;
+    CREATE TABLE loans AS SELECT id, 1 + id % 1900 AS dealer_id, id * 7 % 1500 AS balance,
+        CASE WHEN id <> 10000 THEN 1000 END AS credit_limit, (id <> 10000)::int AS divisor,
+        'a/b' AS path, timestamptz '2020-01-01 23:30+00' AS opened_at
+    FROM generate_series(300000, 1, -1) id;
+    ALTER TABLE loans ADD PRIMARY KEY (id);
+    CREATE TABLE settings AS SELECT 'limit' AS name, 700 AS value;
+    CREATE FUNCTION get_limit() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 700; END';
+    CREATE FUNCTION raise_error() RETURNS bool STABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'no'; END$$;
+    CREATE ROLE analyst IN ROLE pg_read_all_data;
+    ANALYZE
+"""
+DEFERRED_CONSTANTS = ["(SELECT value FROM settings WHERE name = 'limit')", "get_limit()"]
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster("--readers=0")
+    cluster.query(SETUP_SQL)
+    return cluster
+
+
+@pytest.fixture
+def session(cluster):
+    with cluster.connect(columnar="prefer") as connection:
+        connection.execute("SET lakeshared.columnar_startup_cost = 0")
+        yield connection
+
+
+def assert_rows_of_pages(session, sql, reference_sql=None):
+    """Returns the scans of `sql`, none of which may take its row path."""
+    session.execute("SET lakeshared.columnar = off")
+    expected = get_outcome(session, reference_sql or sql, set())
+    session.execute("SET lakeshared.columnar = prefer")
+    actual = get_outcome(session, sql, set())
+    assert (expected.message, actual.message) == ("", "")
+    missing_rows, extra_rows = expected.rows - actual.rows, actual.rows - expected.rows
+    assert (missing_rows.total(), extra_rows.total()) == (0, 0)
+    scans = list_columnar_scans(session, sql)
+    assert scans and not any("Row Path Reason" in scan for scan in scans)
+    return scans
+
+
+BUILD_KEY_QUERIES = [
+    "SELECT id FROM loans l WHERE id < 5000 AND NOT EXISTS (SELECT FROM dealers d WHERE {} = l.id)",
+    "SELECT id FROM loans l WHERE EXISTS (SELECT FROM dealers d WHERE {} = l.id)",
+    "SELECT id FROM loans l WHERE id = 1 OR id IN (SELECT {} FROM dealers d)",
+    "SELECT id FROM loans l WHERE id < 5000 AND id NOT IN (SELECT {} FROM dealers d)",
+    "SELECT l.id FROM loans l JOIN dealers d ON {} = l.id LIMIT 5000",
+]
+
+
+@pytest.mark.parametrize("template", BUILD_KEY_QUERIES)
+def test_a_build_key_gets_its_deferred_constant_and_raises_its_error(session, template):
+    for constant in DEFERRED_CONSTANTS:
+        assert_rows_of_pages(session, template.format(f"d.id + {constant}"))
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        session.execute(template.format("d.id + 1 / (d.id - 7)"))
+
+
+@pytest.mark.parametrize("constant", DEFERRED_CONSTANTS)
+def test_a_policy_with_a_deferred_constant_in_a_key_hides_its_rows(session, constant):
+    session.execute(f"""ALTER TABLE loans ENABLE ROW LEVEL SECURITY;
+        DROP POLICY IF EXISTS unlisted ON loans; CREATE POLICY unlisted ON loans
+        USING (NOT EXISTS (SELECT FROM dealers d WHERE d.id + {constant} = dealer_id));
+        SET ROLE analyst""")
+    assert_rows_of_pages(session, "SELECT id FROM loans WHERE id % 50 = 0")
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        """SELECT d.id, l.id FROM dealers d LEFT JOIN loans l ON l.dealer_id = d.id
+            WHERE l.id IS NULL OR l.balance * 9 < coalesce(l.credit_limit, {})""",
+        """SELECT d.id, l.id FROM dealers d FULL JOIN loans l ON l.dealer_id = d.id + 9
+            WHERE l.id IS NULL OR l.balance * 9 < coalesce(l.credit_limit, {})""",
+        "SELECT id FROM loans GROUP BY 1 HAVING sum(balance) < coalesce(max(credit_limit), {})",
+        "SELECT DISTINCT id FROM loans WHERE balance * 9 < coalesce(credit_limit, {})",
+    ],
+)
+def test_a_late_row_that_needs_a_constant_repeats_no_row(session, template):
+    for constant in DEFERRED_CONSTANTS:
+        assert_rows_of_pages(session, template.format(constant))
+
+
+def test_a_cursor_does_not_resume_with_other_settings(session):
+    sql = """SELECT id FROM loans WHERE coalesce(credit_limit, get_limit()) > 0
+        AND (opened_at::date = '2020-01-01' OR id % 2 = 0)"""
+    with session.transaction(force_rollback=True):
+        session.execute(f"""SET LOCAL lakeshared.columnar = require; SET LOCAL TimeZone = UTC;
+            DECLARE ids NO SCROLL CURSOR FOR {sql}; FETCH ids; SET LOCAL TimeZone = 'Asia/Tokyo'""")
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="cannot resume"):
+            session.execute("MOVE ALL ids")
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT id FROM loans WHERE split_part(path, '/', {}) = 'a' AND id < 10501 LIMIT 500",
+        """SELECT id, (SELECT array_agg(DISTINCT balance / {}) FROM loans
+            WHERE dealer_id * divisor = d.id) FROM dealers d WHERE id < 6""",
+        """SELECT id, (SELECT string_agg(DISTINCT split_part(path, '/', {}), ',')
+            FROM loans WHERE dealer_id * divisor = d.id) FROM dealers d WHERE id < 6""",
+        """SELECT l.id FROM loans l WHERE l.id % 50 = 0 AND EXISTS (
+            SELECT FROM dealers d WHERE d.id = l.dealer_id AND l.balance / {} > -d.id)
+            LIMIT 5800""",
+        """SELECT l.id FROM loans l JOIN settings s ON l.balance / {} > -s.value
+            WHERE l.id % 50 = 0 LIMIT 5800""",
+        """SELECT d.id, l.id FROM dealers d LEFT JOIN loans l ON l.dealer_id = d.id
+            WHERE coalesce(l.balance / {}, 0) % 50 = 0
+            AND coalesce(l.id, 0) NOT IN (SELECT id * 5 FROM dealers)""",
+    ],
+)
+def test_an_excluded_row_raises_no_error(session, template):
+    # Below a LIMIT, pages must also return rows in the order of their addresses.
+    session.execute("""SET max_parallel_workers_per_gather = 0; SET enable_indexscan = off;
+        SET synchronize_seqscans = off""")
+    assert_rows_of_pages(session, template.format("divisor"), template.format("1"))
+
+
+def test_a_row_that_the_transaction_deleted_needs_no_constant(session):
+    with session.transaction(force_rollback=True):
+        session.execute("DELETE FROM loans WHERE id = 10000")
+        assert_rows_of_pages(
+            session, "SELECT count(*) FROM loans WHERE divisor = 1 OR raise_error()"
+        )
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "id NOT IN (TABLE excluded_ids)",
+        "id NOT IN (SELECT id FROM dealers WHERE id > (SELECT avg(id) FROM excluded_ids))",
+    ],
+)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT max(dealer_id) FROM loans WHERE dealer_id = 5 AND {}",
+        "SELECT max('Y'), min(1) FROM loans WHERE {}",
+        """SELECT n, (SELECT max(1) FROM loans WHERE id = n + 0 * balance AND {})
+            FROM generate_series(4, 7) n""",
+    ],
+)
+def test_the_extreme_of_a_constant_reads_a_local_input(session, template, condition):
+    session.execute("CREATE TEMPORARY TABLE excluded_ids AS SELECT 5 AS id; ANALYZE excluded_ids")
+    assert_rows_of_pages(session, template.format(condition))
+
+
+@pytest.mark.parametrize("zone", ["Europe/Berlin", "America/Denver"])
+def test_a_date_can_lie_beyond_the_range_of_timestamps(session, zone):
+    session.execute(f"""DROP TABLE IF EXISTS contracts; SET TimeZone = '{zone}';
+        CREATE TABLE contracts AS SELECT unnest('{{294276-12-31 23:59:59+00, infinity, -infinity,
+            4714-11-24 00:00:00+00 BC, 2020-01-01 23:30+00, NULL}}'::timestamptz[]) AS valid_to""")
+    assert_rows_of_pages(
+        session, "SELECT valid_to::date::text FROM contracts GROUP BY valid_to::date"
+    )
+    for timestamp in ["valid_to::timestamp", f"(valid_to AT TIME ZONE '{zone}')"]:
+        with pytest.raises(psycopg.errors.DatetimeFieldOverflow):
+            session.execute(f"SELECT count({timestamp}::date) FROM contracts")
+
+
+def test_nested_masks_that_are_too_large_take_the_row_path(session):
+    session.execute("""CREATE TABLE items AS SELECT id, id / 2 AS parent
+        FROM generate_series(0, 59) id; ANALYZE items""")
+    sql = "SELECT FROM items t9 WHERE t9.id = t8.id + 1000 AND 1 / t9.id > 0"
+    for level in range(8, 0, -1):
+        sql = f"""SELECT FROM items t{level}
+            WHERE t{level}.parent + 1 = t{level - 1}.id AND NOT EXISTS ({sql})"""
+    sql = f"SELECT count(*) FROM items t0 WHERE EXISTS ({sql})"
+    status_path = Path(f"/proc/{session.info.backend_pid}/status")
+
+    def read_peak_kib():
+        return int(re.search(r"VmHWM:\s*(\d+)", status_path.read_text())[1])
+
+    session.execute("SET lakeshared.columnar = off")
+    expected, earlier_peak_kib = get_outcome(session, sql, set()), read_peak_kib()
+    session.execute("SET lakeshared.columnar = prefer")
+    actual = get_outcome(session, sql, set())
+    assert read_peak_kib() - earlier_peak_kib < 100 * 1024
+    assert actual == expected
