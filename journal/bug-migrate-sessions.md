@@ -17,6 +17,7 @@
 | Queries on the source | Planning calls the functions in indexes and statistics, and a stock server has no hook for that. Such a table is read only by `COPY`, which has no plan |
 | The refresh of materialized views | It has the source's time zone and formats |
 
+The fixer (a model) also found that a role's own `search_path` was pasted into `ALTER ROLE` as SQL. Its elements are now literals.
 All identifiers are quoted, and grants keep their grantors. `check` lists a domain whose constraint would call a volatile function of a superuser while the schema is
 loaded, and `money` with another number of decimal places.
 

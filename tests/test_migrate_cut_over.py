@@ -95,7 +95,8 @@ def test_no_table_is_copied_twice(cluster, stock_dsn):
 
 @pytest.mark.parametrize("command", ["cut-over", "cancel"])
 def test_concurrent_command_leaves_the_moved_source_read_only(cluster, stock_dsn, command):
-    migration = start_migration(cluster, stock_dsn, f"concurrent {command}")
+    schema = f"{SCHEMA}; SELECT lo_unlink(5000)"
+    migration = start_migration(cluster, stock_dsn, f"concurrent {command}", schema)
     with (
         migration.block_cut_over() as (process, blocker),
         migration.spawn_command(command) as second_process,
@@ -111,7 +112,7 @@ def test_concurrent_command_leaves_the_moved_source_read_only(cluster, stock_dsn
         assert process.wait() == 0, process.communicate()[0]
         second_process.wait()
     assert migration.is_source_read_only()
-    migration.check_equal_rows(SELECT_DATA)
+    migration.check_equal_rows("TABLE payments", "TABLE staging")
 
 
 def test_cancel_restores_only_its_own_setting(cluster, start_cluster, stock_dsn):

@@ -106,6 +106,22 @@ def test_roles_keep_the_grants_of_each_grantor(cluster, stock_dsn):
     migration.run_command("cancel")
 
 
+def test_role_setting_is_not_run_as_sql(cluster, stock_dsn):
+    path = 'a;alter/**/role/**/intruder/**/superuser,"B ""c"", d",Public'
+    schema = f"""CREATE ROLE intruder LOGIN PASSWORD 'secret'; SET ROLE intruder;
+        SELECT set_config('search_path', '{path.split(",")[0]}', false);
+        ALTER ROLE intruder SET search_path FROM CURRENT; RESET ROLE; CREATE ROLE analyst;
+        SELECT set_config('search_path', '{path}', false);
+        ALTER ROLE analyst SET search_path FROM CURRENT"""
+    migration = Migration(cluster, stock_dsn, "role_settings", schema)
+    migration.run_command("start")
+    migration.run_command("cancel")
+    assert cluster.query("SELECT rolsuper FROM pg_roles WHERE rolname = 'intruder'") == [(False,)]
+    expected_path = '"a;alter/**/role/**/intruder/**/superuser", "B ""c"", d", public'
+    query = "SELECT rolconfig FROM pg_roles WHERE rolname = 'analyst'"
+    assert cluster.query(query) == [([f"search_path={expected_path}"],)]
+
+
 def test_statement_timeout_does_not_apply_to_the_workers(cluster, stock_dsn):
     schema = """CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1);
         ALTER DATABASE timeouts SET statement_timeout = '1ms'"""

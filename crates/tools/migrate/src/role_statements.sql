@@ -33,9 +33,12 @@ FROM (SELECT roleid, member, grantor, admin_option, inherit_option, set_option, 
     FROM grants GROUP BY 1, 2, 3, 4, 5, 6) grants, unnest(ARRAY[roleid, member]) new_role
 WINDOW membership AS (PARTITION BY roleid, member)
 UNION ALL
--- The elements of these lists are stored with their quotes.
-SELECT 1000, pg_get_userbyid(setrole), format('ALTER ROLE %s SET %I TO %s', setrole::regrole, option_name,
-    CASE WHEN option_name ~ '^(search_path|temp_tablespaces|.*_preload_libraries)$' AND option_value NOT IN ('', '""')
-        THEN option_value ELSE quote_literal(option_value) END)
+-- These settings are lists, whose elements the statement must give separately.
+SELECT 1000, pg_get_userbyid(setrole), format('ALTER ROLE %s SET %I TO %s', setrole::regrole, option_name, coalesce(
+    (SELECT string_agg(quote_literal(coalesce(replace(parts[1], '""', '"'),
+        CASE WHEN option_name ~ 'libraries' THEN parts[2] ELSE lower(parts[2] COLLATE "C") END)), ', ' ORDER BY position)
+    FROM regexp_matches(option_value, '"((?:[^"]|"")*)"|([^,"\s][^,\s]*)', 'g') WITH ORDINALITY elements (parts, position)
+    WHERE option_name ~ '^(search_path|temp_tablespaces|(local|session)_preload_libraries)$'),
+    quote_literal(option_value)))
 FROM pg_db_role_setting, pg_options_to_table(setconfig) WHERE setdatabase = 0 AND setrole <> 0
 ORDER BY step

@@ -24,7 +24,7 @@ const COMMON_OPTIONS: &str = "\
     --tcp_keepalives_idle=30 --tcp_keepalives_interval=10 --tcp_keepalives_count=6";
 /// The part of [`SESSION_OPTIONS`] that each version of PostgreSQL accepts from each role.
 const SOURCE_OPTIONS: &str = "\
-    --role=none --local_preload_libraries= --standard_conforming_strings=on \
+    --role=none --local_preload_libraries= --exit_on_error=off --standard_conforming_strings=on \
     --default_transaction_isolation=read\\ committed --default_transaction_read_only=off \
     --statement_timeout=0 --lock_timeout=0 --idle_in_transaction_session_timeout=0";
 /// With them, one server parses each value that the other prints, and gets the same value.

@@ -1,6 +1,7 @@
 //! Creates the roles, the database and its schema, and starts the replication.
 
 use anyhow::ensure;
+use regex::Regex;
 use serde::Deserialize;
 
 use crate::attempt::Attempt;
@@ -103,7 +104,8 @@ impl Migration {
         );
         let mut script = String::from_utf8(output.stdout)?;
         if self.has_target_database()? {
-            script = script.replacen("\nCREATE DATABASE ", "\n-- ", 1);
+            let statement = Regex::new(r#"\nCREATE DATABASE (?:[^'";]|'[^']*'|"[^"]*")*;"#)?;
+            script = statement.replace(&script, "").into_owned();
         }
         self.cluster.run_script(&script).map(drop)
     }

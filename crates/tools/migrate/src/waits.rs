@@ -76,10 +76,10 @@ impl Migration {
             }
             let (previous_count, previous_ids) = (status.pending_tables.len(), worker_ids);
             status = self.get_status()?;
-            worker_ids = self.target.query_strings(&format!(
-                "SELECT pid::text FROM pg_stat_subscription WHERE subname = '{}' AND relid IS NOT NULL",
-                self.name
-            ))?;
+            // The worker of another subscription counts too, because it occupies a slot only for a time.
+            worker_ids = (self.target).query_strings(
+                "SELECT pid::text FROM pg_stat_subscription WHERE relid IS NOT NULL",
+            )?;
             // Such a table waits only for the changes since its copy.
             let is_catching_up = self.target.query_value(&format!(
                 "EXISTS (SELECT FROM pg_subscription_rel JOIN pg_subscription ON oid = srsubid
