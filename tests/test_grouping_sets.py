@@ -118,3 +118,13 @@ def test_scan_nodes_filter_and_limit_sets_of_view_expressions(cluster, condition
         assert sorted(rows, key=str) == sorted(pages.execute(sql).fetchall(), key=str)
         (scan,) = list_columnar_scans(columnar, sql)
         assert scan["Actual Rows"] == len(rows)
+
+
+@pytest.mark.parametrize("key", ["region", "current_user", "extract(year FROM now())", "$1"])
+def test_an_expression_sees_the_null_of_a_key_without_a_column(cluster, key):
+    with cluster.connect() as connection:
+        connection.execute(f"""PREPARE report (text) AS
+            SELECT is_total FROM unnest(ARRAY['north']) region, LATERAL (
+                SELECT {key} IS NULL AS is_total FROM pairs GROUP BY ROLLUP ({key})) s
+            ORDER BY 1""")
+        assert connection.execute("EXECUTE report('a')").fetchall() == [(False,), (True,)]
