@@ -32,6 +32,7 @@ unsafe extern "C-unwind" {
         level_count: c_int,
         rels: *mut List,
     ) -> *mut RelOptInfo;
+    pub fn join_search_one_level(root: *mut PlannerInfo, level: c_int);
     pub fn geqo(root: *mut PlannerInfo, level_count: c_int, rels: *mut List) -> *mut RelOptInfo;
     pub fn standard_ExecutorStart(query: *mut QueryDesc, flags: c_int);
     pub fn standard_ExecutorRun(
@@ -59,4 +60,5 @@ unsafe extern "C-unwind" {
     ) -> *mut TupleTableSlot;
     pub fn ExecSetParamPlan(plan: *mut SubPlanState, context: *mut ExprContext);
     pub fn ExecReScan(node: *mut PlanState);
+    pub fn pg_re_throw() -> !;
 }

@@ -10,6 +10,7 @@ use super::path::{add_columnar_path, get_cheapest_path, is_worthwhile, specify_r
 use super::state::{add_join_note, read_state};
 use super::{LocalOrigin, Rel, Root};
 use crate::nodes::{read_cells, read_list};
+use crate::unguarded::{self, run_guarded};
 
 /// Runs PostgreSQL's dynamic-programming join search, and adds columnar paths.
 ///
@@ -17,18 +18,22 @@ use crate::nodes::{read_cells, read_list};
 /// search runs again, as GEQO's does, and adds one to each smaller join.
 ///
 /// # Safety
-/// `initial_rels` must be the argument of the join search hook.
+/// `initial_rels` must be the argument of the join search hook. The caller must follow the rules of
+/// [`crate::unguarded`], since estimates call stable functions.
 pub unsafe fn search_joins(root: Root, initial_rels: *mut List) -> *mut RelOptInfo {
     // SAFETY: The caller guarantees the argument. A null hash table is rebuilt from the list.
     unsafe {
         let earlier_rel_count = read_cells(root.read().join_rel_list).len() as i32;
         let rel = search_levels(root, initial_rels, false);
-        let is_complete = add_join_path(root, rel) && !has_local_join(rel);
-        if is_complete || !has_smaller_joins(root, &read_list(initial_rels)) {
+        let is_final = run_guarded(|| {
+            (add_join_path(root, rel) && !has_local_join(rel))
+                || !has_smaller_joins(root, &read_list(initial_rels))
+        });
+        if is_final {
             return rel.as_ptr();
         }
         (*root.as_ptr()).join_rel_list =
-            pg_sys::list_truncate(root.read().join_rel_list, earlier_rel_count);
+            run_guarded(|| pg_sys::list_truncate(root.read().join_rel_list, earlier_rel_count));
         (*root.as_ptr()).join_rel_hash = ptr::null_mut();
         search_levels(root, initial_rels, true).as_ptr()
     }
@@ -46,27 +51,27 @@ fn has_local_join(rel: Rel) -> bool {
 }
 
 /// # Safety
-/// `initial_rels` must be the argument of the join search hook.
+/// As for [`search_joins`].
 unsafe fn search_levels(root: Root, initial_rels: *mut List, adds_paths: bool) -> Rel {
-    let mut level_rels = Vec::new();
     // SAFETY: The array has a list of relations for each level from 1 to the relation count.
-    let level_count = unsafe {
+    unsafe {
         let level_count = read_cells(initial_rels).len();
-        (*root.as_ptr()).join_rel_level =
-            pg_sys::palloc0((level_count + 1) * size_of::<*mut List>()).cast();
-        *root.read().join_rel_level.add(1) = initial_rels;
+        let levels: *mut *mut List =
+            run_guarded(|| pg_sys::palloc0((level_count + 1) * size_of::<*mut List>()).cast());
+        (*root.as_ptr()).join_rel_level = levels;
+        *levels.add(1) = initial_rels;
         for level in 2..=level_count {
-            pg_sys::join_search_one_level(root.as_ptr(), level as i32);
-            level_rels = read_list(*root.read().join_rel_level.add(level));
-            (level_rels.iter()).for_each(|&rel| finish_join_rel(root, rel, adds_paths));
+            unguarded::join_search_one_level(root.as_ptr(), level as i32);
+            run_guarded(|| {
+                (read_list(*levels.add(level)).into_iter())
+                    .for_each(|rel| finish_join_rel(root, rel, adds_paths))
+            });
         }
-        level_count
-    };
-    // SAFETY: `root` is a planner structure.
-    unsafe { (*root.as_ptr()).join_rel_level = ptr::null_mut() };
-    match level_rels[..] {
-        [rel] => rel,
-        _ => error!("failed to build any {level_count}-way joins"),
+        (*root.as_ptr()).join_rel_level = ptr::null_mut();
+        run_guarded(|| match read_list(*levels.add(level_count))[..] {
+            [rel] => rel,
+            _ => error!("failed to build any {level_count}-way joins"),
+        })
     }
 }
 

@@ -17,6 +17,7 @@ mod path;
 mod path_tree;
 mod projection;
 mod replan;
+mod scoped_value;
 mod sort;
 mod state;
 mod table;
@@ -41,6 +42,7 @@ use self::describe::JoinInputs;
 pub use self::local_plan::LocalOrigin;
 use self::replan::PlanKind;
 pub use self::replan::{find_attached_query, find_attached_settings_hash, plan_on_scan_nodes};
+use self::scoped_value::run_with_value;
 use crate::executor::{get_invalidation_count, record_planning_invalidations};
 use crate::nodes::{Expr, Pointer, read_list};
 use crate::settings::{ColumnarMode, MODE, READER_PAGE_MISS_COST_FACTOR, SCAN_NODE_PARALLELISM};
@@ -192,15 +194,14 @@ unsafe extern "C-unwind" fn plan_query(
             query: copy.cast(),
         });
         let invalidation_count = get_invalidation_count();
-        let outer_state = replan::begin_planning(kind);
-        let statement = run_planner(query, query_text, cursor_options, parameters);
-        let statement =
-            replan::choose_first_plan(statement, query_text, cursor_options, parameters);
+        let (statement, needs_query) = replan::run_planning(kind, || {
+            let statement = run_planner(query, query_text, cursor_options, parameters);
+            let statement =
+                replan::choose_first_plan(statement, query_text, cursor_options, parameters);
+            (statement, replan::may_be_slow(Pointer::new(statement)))
+        });
         crate::explain::record_statement(query, statement);
-        if let (true, Some(copy)) = (
-            replan::end_planning(outer_state, Pointer::new(statement)),
-            copy,
-        ) {
+        if let (true, Some(copy)) = (needs_query, copy) {
             run_guarded(|| {
                 record_planning_invalidations(Pointer::new(statement), invalidation_count);
                 replan::attach_query(Pointer::new(statement), Pointer::new(copy.cast()))
@@ -219,18 +220,17 @@ unsafe fn run_planner(
     parameters: pg_sys::ParamListInfo,
 ) -> *mut pg_sys::PlannedStmt {
     let is_cursor = cursor_options & pg_sys::CURSOR_OPT_FAST_PLAN as c_int != 0;
-    // A value that an error leaves behind is only compared, and the next call replaces it.
-    let outer_query = CURSOR_QUERY.replace(if is_cursor { query } else { ptr::null_mut() });
-    let had_costly_relation = HAS_COSTLY_RELATION.replace(false);
+    let cursor_query = if is_cursor { query } else { ptr::null_mut() };
+    let hook = get_previous_hooks()
+        .planner
+        .unwrap_or(unguarded::standard_planner);
     // SAFETY: The arguments are passed on unchanged.
     let statement = unsafe {
-        match get_previous_hooks().planner {
-            Some(hook) => hook(query, query_text, cursor_options, parameters),
-            None => unguarded::standard_planner(query, query_text, cursor_options, parameters),
-        }
+        let plan = || hook(query, query_text, cursor_options, parameters);
+        run_with_value(&CURSOR_QUERY, cursor_query, || {
+            run_with_value(&HAS_COSTLY_RELATION, false, plan)
+        })
     };
-    CURSOR_QUERY.set(outer_query);
-    HAS_COSTLY_RELATION.set(had_costly_relation);
     if is_cursor && cursor_options & pg_sys::CURSOR_OPT_NO_SCROLL as c_int == 0 {
         // SAFETY: The planner has returned a finished statement.
         unsafe { run_guarded(|| cursor::restore_backward_scan(Pointer::new(statement))) };
@@ -321,7 +321,7 @@ unsafe extern "C-unwind" fn search_joins(
             }
             rel
         } else if HAS_COSTLY_RELATION.get() {
-            run_guarded(|| join::search_joins(Pointer::new(root), initial_rels))
+            join::search_joins(Pointer::new(root), initial_rels)
         } else {
             unguarded::standard_join_search(root, level_count, initial_rels)
         }

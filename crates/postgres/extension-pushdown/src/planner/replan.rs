@@ -12,6 +12,7 @@ use pgrx::pg_sys::{
     self, AsPgCStr, NodeTag, PlannedStmt, Query, QueryDesc, RTEKind, RangeTblEntry,
 };
 
+use super::scoped_value::run_with_value;
 use super::table::is_large_table;
 use super::{Rel, Root, has_other_path_hooks, list_enclosing_levels, run_planner};
 use crate::executor::hash_parser_settings;
@@ -35,7 +36,7 @@ pub enum PlanKind {
 }
 
 #[derive(Clone, Copy)]
-pub struct PlanningState {
+struct PlanningState {
     kind: PlanKind,
     /// Whether a columnar path replaces all others in the current query level.
     is_forced: bool,
@@ -60,21 +61,24 @@ thread_local! {
     static STATE: Cell<PlanningState> = const { Cell::new(PlanningState::new(PlanKind::Only)) };
 }
 
-/// Returns the state of the enclosing planner run, for [`end_planning`].
-pub fn begin_planning(kind: PlanKind) -> PlanningState {
-    STATE.replace(PlanningState::new(kind))
+/// Calls `plan`, which makes a plan of this `kind`, with a state of its own.
+///
+/// # Safety
+/// `plan` and the caller must follow the rules of [`crate::unguarded`].
+pub unsafe fn run_planning<T: Copy>(kind: PlanKind, plan: impl FnOnce() -> T) -> T {
+    // SAFETY: The caller's guarantee.
+    unsafe { run_with_value(&STATE, PlanningState::new(kind), plan) }
 }
 
 /// Returns whether `statement` may need a second plan. A small table is a reason only if a subquery
 /// is expected to read it many times.
-pub fn end_planning(outer_state: PlanningState, statement: Pointer<PlannedStmt>) -> bool {
+pub fn may_be_slow(statement: Pointer<PlannedStmt>) -> bool {
     /// About the cost of four sequential scans of one block.
     const REPEATED_READ_COST: f64 = 8.0;
     // SAFETY: A statement has a plan.
     let cost = unsafe { (*statement.read().planTree).total_cost };
     let is_costly = cost >= f64::from(MIN_TABLE_BLOCK_COUNT.get()) * REPEATED_READ_COST;
-    STATE.replace(outer_state).has_unbounded_table
-        || (is_costly && !statement.read().subplans.is_null())
+    STATE.get().has_unbounded_table || (is_costly && !statement.read().subplans.is_null())
 }
 
 pub fn is_columnar_forced() -> bool {
@@ -111,9 +115,9 @@ pub unsafe fn choose_first_plan(
     // SAFETY: The caller's guarantee. A statement has a plan.
     unsafe {
         let query = run_guarded(|| pg_sys::copyObjectImpl(query.cast()));
-        let first_state = begin_planning(PlanKind::Rows);
-        let row_plan = run_planner(query.cast(), query_text, cursor_options, parameters);
-        STATE.set(first_state);
+        let row_plan = run_planning(PlanKind::Rows, || {
+            run_planner(query.cast(), query_text, cursor_options, parameters)
+        });
         match (*(*row_plan).planTree).total_cost < STARTUP_COST.get() {
             true => row_plan,
             false => statement,
@@ -269,9 +273,9 @@ pub unsafe fn plan_on_scan_nodes(execution: Pointer<QueryDesc>) -> Option<Pointe
         } else {
             execution.params
         };
-        let outer_state = begin_planning(PlanKind::Second);
-        let statement = run_planner(query.cast(), execution.sourceText, 0, parameters);
-        STATE.set(outer_state);
+        let statement = run_planning(PlanKind::Second, || {
+            run_planner(query.cast(), execution.sourceText, 0, parameters)
+        });
         run_guarded(|| pg_sys::AtEOXact_GUC(true, nest_level));
         (*statement).jitFlags = pg_sys::PGJIT_NONE as c_int;
         Pointer::from_nullable(statement)
