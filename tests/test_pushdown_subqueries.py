@@ -92,3 +92,24 @@ def test_grouping_sets_do_not_copy_a_large_local_input(columnar):
         id % 7 f FROM payments OFFSET 0) p JOIN ids USING (id) GROUP BY CUBE (a, b, c, d, e, f)"""
     reason = list_columnar_scans(columnar, sql)[0].get("Row Path Reason", "")
     assert "copies of their input" in reason
+
+
+def test_each_use_of_an_uncorrelated_subquery_sees_one_result(columnar):
+    choice = """(SELECT p.id FROM payments p JOIN loans l ON l.id = loan_id
+        WHERE balance > (SELECT avg(balance) FROM loans) ORDER BY period LIMIT 1)"""
+    sql = f"""SELECT count(*) FROM (SELECT DISTINCT a.id FROM payments a JOIN payments b USING (id)
+        WHERE a.id = {choice}) s JOIN payments USING (id)"""
+    assert columnar.execute(sql).fetchall() == [(1,)]
+    assert not any("subplan_" in scan["Relations"] for scan in list_columnar_scans(columnar, sql))
+
+
+def test_a_whole_row_has_its_field_names_in_the_database_encoding(cluster):
+    cluster.query("""CREATE DATABASE latin TEMPLATE template0 ENCODING 'LATIN1'
+        LOCALE_PROVIDER libc LOCALE 'C'""")
+    with cluster.connect("latin", columnar="prefer") as connection:
+        connection.execute("SET client_encoding = UTF8; SET lakeshared.columnar_startup_cost = 0")
+        connection.execute("CREATE TABLE pagos AS SELECT 2020 AS año FROM generate_series(1, 9)")
+        connection.execute("ANALYZE")
+        sql = "SELECT to_jsonb(t) FROM (SELECT DISTINCT año FROM pagos) t JOIN pagos USING (año)"
+        assert "JOIN" in list_columnar_scans(connection, sql)[0]["Relations"]
+        assert connection.execute(sql).fetchall() == [({"año": 2020},)] * 9

@@ -1,6 +1,6 @@
 //! Constructors for PostgreSQL expressions.
 
-use std::ffi::CString;
+use std::ffi::{CStr, CString};
 
 use pgrx::IntoDatum;
 use pgrx::pg_sys::{self, BoolExprType, List, NodeTag, Oid};
@@ -255,7 +255,7 @@ pub fn build_aggregate(function_oid: Oid, argument: Option<Expr>) -> Expr {
 /// Returns the built-in `max` or `min` of `argument`, if its type has one.
 pub fn build_extreme(argument: Expr, is_maximum: bool) -> Option<Expr> {
     let type_oid = argument.get_base_type();
-    let name = build_name_list(["pg_catalog", if is_maximum { "max" } else { "min" }]);
+    let name = build_name_list([c"pg_catalog", if is_maximum { c"max" } else { c"min" }]);
     // SAFETY: The lookup reads one argument type.
     let function_oid = unsafe { pg_sys::LookupFuncName(name, 1, &type_oid, true) };
     let call = pg_sys::Aggref {
@@ -275,9 +275,12 @@ pub fn copy_string(text: &str) -> *mut std::ffi::c_char {
 }
 
 /// Returns a list of `String` nodes.
-pub fn build_name_list<'a>(names: impl IntoIterator<Item = &'a str>) -> *mut List {
+pub fn build_name_list<'a>(names: impl IntoIterator<Item = &'a CStr>) -> *mut List {
     // SAFETY: The node takes ownership of the copy.
-    build_list((names.into_iter()).map(|name| unsafe { pg_sys::makeString(copy_string(name)) }))
+    build_list(
+        (names.into_iter())
+            .map(|name| unsafe { pg_sys::makeString(pg_sys::pstrdup(name.as_ptr())) }),
+    )
 }
 
 /// Returns the executor parameter with the ID `index`.

@@ -36,6 +36,15 @@ pub fn can_equal_values_differ(node: Expr) -> bool {
     }
 }
 
+/// Returns whether `node` is a call of the built-in `min` or `max`.
+pub fn is_extreme(node: Expr) -> bool {
+    node.downcast::<pg_sys::Aggref>().is_some_and(|call| {
+        // SAFETY: The function has a name.
+        let name = unsafe { read_c_string(pg_sys::get_func_name(call.aggfnoid)) };
+        call.aggfnoid.to_u32() < pg_sys::FirstNormalObjectId && ["min", "max"].contains(&&*name)
+    })
+}
+
 pub fn is_aggregate_order_sensitive(node: Expr) -> bool {
     let call: pg_sys::Aggref = node.downcast().expect("the node is an aggregate");
     // SAFETY: The arguments of an aggregate are a target list, and its function has a name.

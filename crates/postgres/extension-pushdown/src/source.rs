@@ -1,6 +1,7 @@
 //! The tables, subqueries and joins that a fragment reads.
 
 use std::cell::Cell;
+use std::ffi::CString;
 use std::rc::Rc;
 
 use lakeshared_plan::JoinKind;
@@ -92,13 +93,20 @@ impl TableSource {
     }
 }
 
+/// Returns `prefix` with each number from 1 to `count`.
+pub fn build_column_names(prefix: &str, count: usize) -> Vec<CString> {
+    let build_name =
+        |number| CString::new(format!("{prefix}{number}")).expect("the prefix has no NUL");
+    (1..=count).map(build_name).collect()
+}
+
 /// A subquery, a CTE or a `UNION ALL`. Each branch has range indexes of its own.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SubquerySource {
     pub range_index: i32,
     pub alias: String,
-    /// One name for each output. On the build side of a mark join, one more names the mark.
-    pub column_names: Vec<String>,
+    /// One name for each output, in the database encoding. On the build side of a mark join, one more names the mark.
+    pub column_names: Vec<CString>,
     pub branches: Vec<Fragment>,
 }
 
@@ -113,7 +121,7 @@ impl SubquerySource {
 pub struct RelationNames {
     pub range_index: i32,
     pub alias: String,
-    pub column_names: Vec<String>,
+    pub column_names: Vec<CString>,
 }
 
 /// A *local input*: rows that PostgreSQL computes before the scan, and sends with the plan.

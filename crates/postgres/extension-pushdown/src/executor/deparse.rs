@@ -1,5 +1,7 @@
 //! SQL text for the expressions of one query level of a fragment.
 
+use std::ffi::CString;
+
 use pgrx::pg_sys::{self, CustomScan, ExplainState, List, NodeTag, RTEKind, RangeTblEntry};
 
 use crate::node_builders::{build_name_list, copy_string, find_labeled_key};
@@ -50,9 +52,9 @@ fn describe_relations(input: &Input) -> Vec<(i32, &str, RangeTblEntry)> {
 fn describe_columns<'a>(
     range_index: i32,
     alias: &'a str,
-    column_names: &[String],
+    column_names: &[CString],
 ) -> (i32, &'a str, RangeTblEntry) {
-    let column_names = build_name_list(column_names.iter().map(String::as_str));
+    let column_names = build_name_list(column_names.iter().map(CString::as_c_str));
     let entry = RangeTblEntry {
         type_: NodeTag::T_RangeTblEntry,
         // This kind has nothing but column names.

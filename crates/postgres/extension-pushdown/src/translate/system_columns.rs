@@ -10,7 +10,6 @@ use super::call::build_call;
 use super::expression::{build_boolean, build_null};
 use super::percentile::get_layout;
 use super::{ColumnId, Translator, Unsupported};
-use crate::node_builders::copy_string;
 use crate::nodes::{Expr, insert_unique, read_list};
 use crate::source::{Input, Source, SubquerySource};
 
@@ -46,7 +45,7 @@ fn describe_anonymous_record(subquery: &SubquerySource) -> pg_sys::TupleDesc {
         let descriptor = pg_sys::CreateTemplateTupleDesc(outputs.len() as i32);
         for ((output, name), number) in outputs.iter().zip(&subquery.column_names).zip(1..) {
             let type_oid = pg_sys::exprType(output.as_ptr());
-            pg_sys::TupleDescInitEntry(descriptor, number, copy_string(name), type_oid, -1, 0);
+            pg_sys::TupleDescInitEntry(descriptor, number, name.as_ptr(), type_oid, -1, 0);
             pg_sys::TupleDescInitEntryCollation(descriptor, number, output.get_collation());
         }
         pg_sys::BlessTupleDesc(descriptor)

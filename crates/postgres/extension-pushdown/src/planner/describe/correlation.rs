@@ -16,7 +16,7 @@ use crate::fragment::Fragment;
 use crate::node_builders::{build_comparison, build_null_boolean, build_var};
 use crate::nodes::{Expr, insert_unique, read_expressions, read_integers};
 use crate::planner::Root;
-use crate::source::{Condition, Input, Source, SubquerySource};
+use crate::source::{Condition, Input, Source, SubquerySource, build_column_names};
 use crate::translate::Unsupported;
 
 /// Describes the `FROM` and `WHERE` clauses of `subroot`, which runs as `plan` for each row of `outer`.
@@ -303,8 +303,8 @@ impl Subquery {
                 .map(|&key| estimate_distinct_count(self.subroot, key));
             row_count = row_count.min(counts.product());
         }
-        let names = (1..=fragment.outputs.len()).map(|number| format!("column{number}"));
-        let mark_name = (kind != JoinKind::Left).then(|| "mark".to_owned());
+        let names = build_column_names("column", fragment.outputs.len()).into_iter();
+        let mark_name = (kind != JoinKind::Left).then(|| c"mark".to_owned());
         let subquery = SubquerySource {
             range_index,
             alias: format!("subplan_{}", self.plan.plan_id),

@@ -14,7 +14,7 @@ use crate::nodes::{Expr, insert_unique};
 use crate::planner::Root;
 use crate::planner::join_order::optimize_fragment;
 use crate::planner::table_cost::read_statistics;
-use crate::source::{Condition, Source, SubquerySource, is_subset};
+use crate::source::{Condition, Source, SubquerySource, build_column_names, is_subset};
 use crate::translate::{check_fragment, get_comparison_operator};
 
 /// Grouping pays if a row of each side is expected to meet this many rows of the other.
@@ -127,7 +127,7 @@ pub fn reduce_to_extremes(
         .iter()
         .map(rewrite_condition)
         .collect::<Option<_>>()?;
-    let key_names = (1..=keys.len()).map(|number| format!("key{number}"));
+    let key_names = build_column_names("key", keys.len()).into_iter();
     let fragment = Fragment {
         grouping: Some(Grouping {
             keys,
@@ -140,7 +140,7 @@ pub fn reduce_to_extremes(
         range_index,
         alias: "extremes".to_owned(),
         column_names: key_names
-            .chain(["min", "max", "mark"].map(str::to_owned))
+            .chain([c"min", c"max", c"mark"].map(Into::into))
             .collect(),
         branches: vec![check_fragment(optimize_fragment(fragment)).ok()?],
     };

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::HashSet;
+use std::ffi::{CStr, CString};
 use std::rc::Rc;
 
 use pgrx::pg_sys::{self, RTEKind, RangeTblEntry};
@@ -13,23 +14,23 @@ use super::table::{get_alias, list_children};
 use super::{describe_input, get_range_entry};
 use crate::fragment::Fragment;
 use crate::node_builders::build_var;
-use crate::nodes::{Expr, Pointer, list_entry_nodes, read_c_string, read_expressions, read_list};
+use crate::nodes::{Expr, Pointer, list_entry_nodes, read_expressions, read_list};
 use crate::planner::local_plan::{LocalOrigin, can_plan_twice, get_subquery_root};
 use crate::planner::path_tree::get_custom_path_depth;
 use crate::planner::volatility::{has_volatile_subplan, is_volatile};
 use crate::planner::{Rel, Root, list_base_relations, list_enclosing_levels};
 use crate::settings::MAX_LOCAL_INPUT_ROW_COUNT;
-use crate::source::{Input, LocalSource, RelationNames, Source};
+use crate::source::{Input, LocalSource, RelationNames, Source, build_column_names};
 use crate::translate::{Unsupported, check_predicate, is_user_function_call};
 
 /// The subplan repeats a part of the row path, so each level of nesting can double the plan's size.
 const MAX_NESTED_SCAN_DEPTH: usize = 5;
 
-pub fn list_column_names(entry: Pointer<RangeTblEntry>) -> Vec<String> {
+pub fn list_column_names(entry: Pointer<RangeTblEntry>) -> Vec<CString> {
     // SAFETY: Every range table entry has a list of column names.
     unsafe {
         (read_list::<pg_sys::String>((*entry.read().eref).colnames).iter())
-            .map(|name| read_c_string(name.read().sval))
+            .map(|name| CStr::from_ptr(name.read().sval).to_owned())
             .collect()
     }
 }
@@ -192,9 +193,7 @@ pub fn describe_local_query(root: Root) -> Option<Fragment> {
     let names = RelationNames {
         range_index,
         alias: "subquery".to_owned(),
-        column_names: (1..=columns.len())
-            .map(|number| format!("column{number}"))
-            .collect(),
+        column_names: build_column_names("column", columns.len()),
     };
     let origin = LocalOrigin {
         root,

@@ -17,7 +17,7 @@ use crate::node_builders::{build_expression_list, build_parameter, build_var};
 use crate::nodes::{Expr, read_expressions, read_integers};
 use crate::planner::Root;
 use crate::planner::join_order::optimize_fragment;
-use crate::source::{Condition, Input, Source, SubquerySource};
+use crate::source::{Condition, Input, Source, SubquerySource, build_column_names};
 use crate::translate::check_fragment;
 
 /// The parameter for the outer row's key. PostgreSQL never allocates it.
@@ -110,9 +110,7 @@ pub fn describe_outer_rows(
     let subquery = SubquerySource {
         range_index,
         alias: "outer_rows".to_owned(),
-        column_names: (1..=values.len())
-            .map(|number| format!("value{number}"))
-            .collect(),
+        column_names: build_column_names("value", values.len()),
         branches: vec![
             check_fragment(optimize_fragment(Fragment::new(
                 rows.clone(),

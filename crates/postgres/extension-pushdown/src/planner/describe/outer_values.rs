@@ -14,7 +14,7 @@ use crate::fragment::{Fragment, Grouping};
 use crate::node_builders::{build_comparison, build_var};
 use crate::nodes::{Expr, insert_unique, read_integers};
 use crate::planner::join_order::optimize_fragment;
-use crate::source::{Source, SubquerySource};
+use crate::source::{Source, SubquerySource, build_column_names};
 use crate::translate::{Unsupported, check_fragment, get_comparison_operator};
 
 /// Their equal values are identical, if the collation is deterministic.
@@ -47,7 +47,7 @@ pub fn decorrelate_subquery(
 }
 
 /// Returns whether `clause` has one result for all equal values of `parameter`, such as 1.0 and 1.00.
-fn ignores_representation(clause: Expr, parameter: Expr) -> bool {
+pub fn ignores_representation(clause: Expr, parameter: Expr) -> bool {
     let is_comparison = (clause.downcast::<pg_sys::OpExpr>())
         .is_some_and(|operation| get_comparison_operator(operation.opno).is_some());
     let is_direct_operand = || {
@@ -153,9 +153,7 @@ fn build_distinct_values(
     let subquery = SubquerySource {
         range_index,
         alias: "outer_values".to_owned(),
-        column_names: (1..=values.len())
-            .map(|number| format!("value{number}"))
-            .collect(),
+        column_names: build_column_names("value", values.len()),
         branches: vec![check_fragment(fragment).ok()?],
     };
     Some(build_subquery_source(subquery, row_count))

@@ -13,7 +13,7 @@ use crate::fragment::{Fragment, Grouping};
 use crate::node_builders::{build_aggregate, build_comparison, build_var};
 use crate::nodes::{Expr, Pointer, read_cells};
 use crate::planner::Root;
-use crate::source::{SET_OPERATION_RANGE_INDEX, Source, SubquerySource};
+use crate::source::{SET_OPERATION_RANGE_INDEX, Source, SubquerySource, build_column_names};
 use crate::translate::{Unsupported, check_grouping_operator};
 use crate::window::Window;
 
@@ -27,11 +27,10 @@ struct Operand {
 
 impl Operand {
     fn into_source(self, range_index: i32) -> Source {
-        let numbers = 1..=self.branches[0].outputs.len();
         let subquery = SubquerySource {
             range_index,
             alias: "operands".to_owned(),
-            column_names: numbers.map(|number| format!("column{number}")).collect(),
+            column_names: build_column_names("column", self.branches[0].outputs.len()),
             branches: self.branches,
         };
         build_subquery_source(subquery, self.row_count)

@@ -11,12 +11,15 @@ use pgrx::pg_sys::{self, BoolExprType, NodeTag, SubLinkType, SubPlan};
 
 use super::correlation::{Subquery, SubqueryJoin, describe_inner_rows};
 use super::local::{describe_local_query, list_local_origins};
-use super::outer_values::decorrelate_subquery;
+use super::outer_values::{decorrelate_subquery, ignores_representation};
 use super::query::{describe_query_clauses, find_top_relation};
+use super::subquery::has_one_result;
+use crate::fragment::Fragment;
 use crate::node_builders::{
     build_count_or_zero, build_logical_operator, build_null_boolean, build_null_test,
 };
 use crate::nodes::{Expr, Pointer, read_expressions, read_integers, read_list};
+use crate::order_sensitivity::is_extreme;
 use crate::planner::Root;
 use crate::planner::replan::is_single_row;
 use crate::source::Source;
@@ -131,7 +134,8 @@ pub fn lower_subplans(
         let plan = find_subplan(root, node, search_scope).filter(|_| scope != SubplanScope::None);
         let plan =
             plan.ok_or_else(|| Unsupported::new("a subquery that runs for only a few rows"))?;
-        match lower_subplan(root, plan, lowered.source.clone()) {
+        let is_compared = ignores_representation(expression, node);
+        match lower_subplan(root, plan, lowered.source.clone(), is_compared) {
             Ok(step)
                 if is_optional
                     && count_references(&step.source) == count_references(&lowered.source) => {}
@@ -213,7 +217,26 @@ fn skips_operands(node: Expr) -> bool {
     }
 }
 
-fn lower_subplan(root: Root, mut plan: SubPlan, source: Source) -> Result<Lowered, Unsupported> {
+/// Returns whether all evaluations of the scalar subquery `fragment` return one value. With
+/// `is_compared`, an extreme can have any of its representations, such as 1.0 and 1.00.
+fn has_one_value(fragment: &Fragment, is_compared: bool) -> bool {
+    let mut fragment = fragment.clone();
+    if let (Some(grouping), true) = (&mut fragment.grouping, is_compared)
+        && grouping.conditions.is_empty()
+        && is_extreme(fragment.outputs[0])
+    {
+        grouping.aggregates.clear();
+    }
+    has_one_result(&fragment)
+}
+
+/// `is_compared` tells whether equal results of `plan` have the same effect.
+fn lower_subplan(
+    root: Root,
+    mut plan: SubPlan,
+    source: Source,
+    is_compared: bool,
+) -> Result<Lowered, Unsupported> {
     let subroot = get_subplan_root(root, plan.plan_id);
     // SAFETY: The list holds parameter IDs.
     let parameter_ids = unsafe { read_integers(plan.parParam) };
@@ -229,6 +252,12 @@ fn lower_subplan(root: Root, mut plan: SubPlan, source: Source) -> Result<Lowere
         let fragment = is_list.then(|| describe_local_query(subroot)).flatten();
         Ok((fragment.ok_or(reason)?, Vec::new()))
     })?;
+    // Another use of an InitPlan's result can read PostgreSQL's own evaluation.
+    if !plan.setParam.is_null() && !has_one_value(&fragment, is_compared) {
+        return Err(Unsupported::new(
+            "a subquery whose result can differ between evaluations",
+        ));
+    }
     // An aggregation without keys, or with an empty grouping set, has a row even without input.
     let has_default_row = (fragment.grouping.as_ref())
         .is_some_and(|grouping| grouping.keys.is_empty() || !grouping.sets.is_empty());

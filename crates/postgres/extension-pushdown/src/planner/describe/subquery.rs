@@ -117,17 +117,21 @@ fn describe_cte(root: Root, rel: Rel) -> Result<Fragment, Unsupported> {
         return Err(Unsupported::new("sharing a CTE between scans"));
     }
     // All references, and all rescans of one, must see the same rows. Neither is counted in
-    // `cterefcount`, which the parser sets before the planner inlines other CTEs. Two evaluations can
-    // have different plans, and one can fall back to pages, so the query must leave no choice.
-    let has_repeatable_inputs = list_local_origins(&fragment.source)
-        .all(|origin| origin.is_repeatable)
-        && (fragment.runtime_constants.is_empty() || !may_change_settings(root));
-    match has_repeatable_inputs && !is_fragment_order_sensitive(&fragment) {
+    // `cterefcount`, which the parser sets before the planner inlines other CTEs.
+    match has_one_result(&fragment)
+        && (fragment.runtime_constants.is_empty() || !may_change_settings(root))
+    {
         true => Ok(fragment),
         false => Err(Unsupported::new(
             "a materialized CTE whose rows can differ between evaluations",
         )),
     }
+}
+
+/// Returns whether `fragment` leaves no choice to its plan, on scan nodes or on pages.
+pub fn has_one_result(fragment: &Fragment) -> bool {
+    list_local_origins(&fragment.source).all(|origin| origin.is_repeatable)
+        && !is_fragment_order_sensitive(fragment)
 }
 
 /// Returns whether the statement has a volatile function, such as `set_config`.

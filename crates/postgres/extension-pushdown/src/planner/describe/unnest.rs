@@ -121,10 +121,10 @@ impl Expansion {
         if !self.columns.is_empty() {
             names
                 .column_names
-                .resize(self.columns.len(), "ordinality".to_owned());
+                .resize(self.columns.len(), c"ordinality".to_owned());
             names
                 .column_names
-                .extend(["element", "element_number"].map(str::to_owned));
+                .extend([c"element", c"element_number"].map(Into::into));
         }
         let range_indexes = [probe.list_range_indexes(), vec![names.range_index]].concat();
         let mut conditions = Vec::new();
@@ -219,7 +219,7 @@ pub fn lower_set_call(
         names: RelationNames {
             range_index,
             alias: "select_list".to_owned(),
-            column_names: vec!["element".to_owned()],
+            column_names: vec![c"element".to_owned()],
         },
         keeps_empty_rows: false,
     };

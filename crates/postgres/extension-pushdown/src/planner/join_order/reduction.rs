@@ -14,7 +14,7 @@ use crate::fragment::Fragment;
 use crate::node_builders::{build_comparison, build_var};
 use crate::nodes::Expr;
 use crate::planner::describe::{allocate_range_index, build_condition, build_subquery_source};
-use crate::source::{Condition, Input, Source, SubquerySource, is_subset};
+use crate::source::{Condition, Input, Source, SubquerySource, build_column_names, is_subset};
 
 /// Bounds the growth of the plan.
 const MAX_REDUCER_RELATION_COUNT: usize = 4;
@@ -178,9 +178,7 @@ fn build_reducer(reducer: &Source, keys: &[&Key]) -> Option<(Source, Vec<Conditi
     let subquery = SubquerySource {
         range_index,
         alias: "keys".to_owned(),
-        column_names: (1..=keys.len())
-            .map(|number| format!("key{number}"))
-            .collect(),
+        column_names: build_column_names("key", keys.len()),
         branches: vec![fragment],
     };
     Some((
