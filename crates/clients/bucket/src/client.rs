@@ -8,10 +8,11 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use lakeshared_config::{DirectoryCell, ObjectStoreConfig};
 use object_store::aws::AmazonS3Builder;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
@@ -46,6 +47,8 @@ pub struct Bucket {
     pub(crate) store: Arc<dyn ObjectStore>,
     /// `store` without its prefix.
     root_store: Arc<dyn ObjectStore>,
+    /// `root_store`, if its listings have pages.
+    paginated_store: Option<Arc<dyn PaginatedListStore>>,
     pub(crate) prefix: Arc<str>,
     /// Set if the names are relative to the directory that the cluster's record names.
     pub(crate) directory: Option<DirectoryCell>,
@@ -80,7 +83,9 @@ impl Bucket {
         let store = add_credentials(builder, config, |name| std::env::var(name).ok())?
             .build()
             .map_err(|error| BucketError::Setup(error.to_string()))?;
-        let bucket = Bucket::new(Arc::new(store))?.with_prefix(&config.prefix);
+        let store = Arc::new(store);
+        let mut bucket = Bucket::new(store.clone())?.with_prefix(&config.prefix);
+        bucket.paginated_store = Some(store);
         Ok(bucket.with_directory(config.directory.clone()))
     }
 
@@ -94,6 +99,7 @@ impl Bucket {
         Ok(Bucket {
             root_store: store.clone(),
             store,
+            paginated_store: None,
             prefix: "".into(),
             directory: None,
             runtime: Arc::new(runtime),
@@ -239,27 +245,57 @@ impl Bucket {
         directory: &str,
         is_match: impl Fn(&str) -> bool,
     ) -> Result<Vec<ObjectInfo>, BucketError> {
-        let is_match = &is_match;
-        let path = &Path::from(check_relative_name(directory)?);
-        let list_once = |attempt: Attempt| async move {
-            let store = self.select_store(directory, attempt).await?;
-            let mut stream = store.list(Some(path));
-            let mut objects = Vec::new();
-            while let Some(object) = attempt.run_request(stream.try_next()).await? {
-                if !is_match(object.location.as_ref()) {
-                    continue;
-                }
-                objects.push(ObjectInfo {
-                    name: object.location.into(),
-                    byte_count: object.size,
-                    modification_time: object.last_modified.into(),
-                });
+        check_relative_name(directory)?;
+        let (mut objects, mut page_token) = (Vec::new(), None);
+        loop {
+            // Each page is repeated by itself, because a listing can take many minutes.
+            let list_once = |attempt| self.list_page(directory, page_token.clone(), attempt);
+            let listing = self.retry_policy.retry_operation(directory, list_once);
+            let (page, next_token) = self.runtime.block_on(listing)?;
+            objects.extend(page.into_iter().filter(|object| is_match(&object.name)));
+            page_token = next_token;
+            if page_token.is_none() {
+                objects.sort_by(|left, right| left.name.cmp(&right.name));
+                return Ok(objects);
             }
-            objects.sort_by(|left, right| left.name.cmp(&right.name));
-            Ok(objects)
+        }
+    }
+
+    /// Also returns the token of the next page, if there is one.
+    async fn list_page(
+        &self,
+        directory: &str,
+        page_token: Option<String>,
+        attempt: Attempt,
+    ) -> Result<(Vec<ObjectInfo>, Option<String>), AttemptError> {
+        let root = [&*self.prefix, self.select_directory("", attempt).await?].join("/");
+        let (path, root) = (Path::from(format!("{root}/{directory}")), Path::from(root));
+        let (objects, next_token) = match &self.paginated_store {
+            Some(store) => {
+                let prefix = (!path.as_ref().is_empty()).then(|| format!("{path}/"));
+                let options = PaginatedListOptions {
+                    page_token,
+                    ..PaginatedListOptions::default()
+                };
+                let request = store.list_paginated(prefix.as_deref(), options);
+                let page = attempt.run_request(request).await?;
+                let next_token = page.page_token.filter(|token| !token.is_empty());
+                (page.result.objects, next_token)
+            }
+            None => {
+                let request = self.root_store.list(Some(&path)).try_collect();
+                (attempt.run_request(request).await?, None)
+            }
         };
-        let listing = self.retry_policy.retry_operation(directory, list_once);
-        self.runtime.block_on(listing)
+        let convert_object = |object: ObjectMeta| {
+            Some(ObjectInfo {
+                name: Path::from_iter(object.location.prefix_match(&root)?).into(),
+                byte_count: object.size,
+                modification_time: object.last_modified.into(),
+            })
+        };
+        let objects = objects.into_iter().filter_map(convert_object);
+        Ok((objects.collect(), next_token))
     }
 
     /// Succeeds also if the object does not exist.

@@ -27,14 +27,14 @@ impl Bucket {
         bucket
     }
 
-    /// Returns the store to which `name` is relative.
-    pub(crate) async fn select_store(
+    /// Returns the directory below the prefix to which `name` is relative. It can be empty.
+    pub(crate) async fn select_directory(
         &self,
         name: &str,
         attempt: Attempt,
-    ) -> Result<Arc<dyn ObjectStore>, AttemptError> {
+    ) -> Result<&str, AttemptError> {
         let Some(cell) = (self.directory.as_ref()).filter(|_| name != CLUSTER_RECORD_NAME) else {
-            return Ok(self.store.clone());
+            return Ok("");
         };
         if cell.get_directory().is_none() && is_branch_prefix(&self.prefix) {
             match self.read_directory(attempt).await {
@@ -44,7 +44,16 @@ impl Bucket {
                 Err(error) => return Err(error),
             }
         }
-        Ok(match cell.get_directory().unwrap_or_default() {
+        Ok(cell.get_directory().unwrap_or_default())
+    }
+
+    /// Returns the store to which `name` is relative.
+    pub(crate) async fn select_store(
+        &self,
+        name: &str,
+        attempt: Attempt,
+    ) -> Result<Arc<dyn ObjectStore>, AttemptError> {
+        Ok(match self.select_directory(name, attempt).await? {
             "" => self.store.clone(),
             directory => Arc::new(PrefixStore::new(self.store.clone(), directory)),
         })

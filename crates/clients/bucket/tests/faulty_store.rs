@@ -449,3 +449,50 @@ fn objects_outside_the_prefix_can_only_be_downloaded() {
     assert_eq!(branch.get_range(name, 0..3).unwrap(), "con");
     assert_eq!(branch.list_objects("").unwrap(), []);
 }
+
+#[test]
+fn listing_repeats_only_the_page_that_failed() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let config = lakeshared_test_store::build_client_config(&address, Secret("secret".to_owned()));
+    let build_page = |key: &str, token: &str| {
+        let body = format!(
+            "<ListBucketResult><IsTruncated>{}</IsTruncated>{token}<Contents><Key>{key}</Key><Size>1</Size>\
+             <LastModified>2026-01-01T00:00:00.000Z</LastModified></Contents></ListBucketResult>",
+            !token.is_empty()
+        );
+        ("200 OK", body)
+    };
+    let responses = [
+        build_page(
+            "pins/a",
+            "<NextContinuationToken>second</NextContinuationToken>",
+        ),
+        (
+            "503 Slow Down",
+            "<Error><Code>SlowDown</Code></Error>".to_owned(),
+        ),
+        build_page("pins/b", ""),
+    ];
+    let server = std::thread::spawn(move || {
+        responses.map(|(status, body)| {
+            let (mut stream, _) = listener.accept().unwrap();
+            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+            let request = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
+            write!(stream, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}").unwrap();
+            request[0].contains("continuation-token=second")
+        })
+    });
+    let bucket = Bucket::connect(&config).unwrap();
+    let bucket = bucket.with_retry_policy(RetryPolicy {
+        attempt_timeout: Duration::from_secs(60),
+        ..RetryPolicy::default()
+    });
+    let objects = bucket.list_objects("pins").unwrap();
+    assert_eq!(
+        Vec::from_iter(objects.iter().map(|object| &object.name)),
+        ["pins/a", "pins/b"]
+    );
+    assert_eq!(server.join().unwrap(), [false, true, true]);
+}
