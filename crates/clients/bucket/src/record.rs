@@ -29,6 +29,12 @@ impl RecordVersion {
     pub fn get_sequence_number(&self) -> u64 {
         self.history.sequence_number
     }
+
+    /// Returns whether this is `earlier`, or one of the next few versions of the same record. A record
+    /// that was deleted and created again is another one.
+    pub fn is_recent_successor(&self, earlier: &RecordVersion) -> bool {
+        self.history.contains_write(&earlier.history) == Some(true)
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -21,7 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let shards = Vec::from_iter(config.shard_map.list_initial_shards());
     map_concurrently(&shards, shards.len(), |&shard| {
         let mut owner = ShardOwner::acquire(&bucket, shard, "add_archives")?;
-        owner.create_collector().sweep_orphans()?;
+        owner.create_collector().sweep_orphans(|| Ok(()))?;
         for index in (0..archive_count).rev() {
             owner.archive_manifest(SystemTime::now() - window * index, 0)?;
         }

@@ -29,6 +29,8 @@ pub enum LakeError {
         owner: String,
         generation: Generation,
     },
+    #[error("the cluster was deleted and created again after this process started")]
+    ReplacedCluster,
     #[error("the covered LSN of shard {shard} cannot move back from {published} to {proposed}")]
     CoveredLsnRegression {
         shard: ShardId,

@@ -235,7 +235,12 @@ impl Collector {
 
     /// Deletes files that earlier generations uploaded and never published. Returns their number.
     /// A fenced owner's upload can land late, so call this from time to time.
-    pub fn sweep_orphans(&self) -> Result<usize, LakeError> {
+    ///
+    /// `check_cluster` runs after the listing, and must fail if the bucket has another cluster by then.
+    pub fn sweep_orphans(
+        &self,
+        check_cluster: impl FnOnce() -> Result<(), LakeError>,
+    ) -> Result<usize, LakeError> {
         let (manifest, gc) = (&self.manifest, &self.manifest.gc);
         if gc.takeover_archive_number < gc.swept_archive_number || gc.split.is_some() {
             return Ok(0);
@@ -258,6 +263,9 @@ impl Collector {
             }
             let archived_names = archives.list_needed_names(&archive?)?;
             orphan_names.retain(|name| !archived_names.contains(name));
+        }
+        if !orphan_names.is_empty() {
+            check_cluster()?;
         }
         self.bucket.delete_objects(&Vec::from_iter(&orphan_names))?;
         Ok(orphan_names.len())

@@ -127,6 +127,12 @@ impl ShardOwner {
                     generation: current.get_manifest().generation,
                 });
             }
+            // A cluster that is created again in the same prefix repeats the generations.
+            if current.get_manifest().generation == generation
+                && !current.version.is_recent_successor(&self.published.version)
+            {
+                return Err(LakeError::ReplacedCluster);
+            }
             // Only this owner writes its generation: an earlier call that failed has landed.
             self.published = current;
         }

@@ -6,7 +6,8 @@ use std::sync::atomic::AtomicU64;
 use crossbeam_channel::{Receiver, Sender};
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, StorageSettings};
-use lakeshared_lake::{CoverageWatcher, LayoutLimits, ReadMode, Retention};
+use lakeshared_lake::{CoverageWatcher, LakeError, LayoutLimits, ReadMode, Retention};
+use lakeshared_log_client::LogRecord;
 use lakeshared_types::{Lsn, Oid, ShardId, ShardMap, StripeId};
 use parking_lot::{Mutex, RwLock};
 
@@ -32,6 +33,8 @@ pub(crate) enum Prefetch {
 
 pub(crate) struct Context {
     pub(crate) cluster_id: String,
+    /// A simulation has no log.
+    pub(crate) log_id: Option<u64>,
     pub(crate) node_name: String,
     pub(crate) directory: PathBuf,
     pub(crate) shard_map: ShardMap,
@@ -64,6 +67,7 @@ impl Context {
     ) -> anyhow::Result<Context> {
         Ok(Context {
             cluster_id: config.cluster_id.clone(),
+            log_id: config.get_credentials().log_id,
             node_name: node_name.to_owned(),
             directory: directory.to_owned(),
             shard_map: config.shard_map,
@@ -82,6 +86,16 @@ impl Context {
             remote_read_count: AtomicU64::new(0),
             io_concurrency: IO_CONCURRENCY,
         })
+    }
+
+    /// Fails if the bucket's prefix was emptied. Otherwise, each earlier read has seen this cluster.
+    pub(crate) fn check_cluster(&self) -> Result<(), LakeError> {
+        match self.log_id {
+            Some(id) if id != LogRecord::read(&self.caches.bucket)?.log_id => {
+                Err(LakeError::ReplacedCluster)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the limit of each shard's unpublished changes.

@@ -23,7 +23,7 @@ fn run_hour(owner: &mut ShardOwner, hour: u64) -> FileRef {
     owner.archive_manifest(now, 0).unwrap();
     let collector = owner.create_collector();
     let mut collection = collector.delete_expired_files(RETENTION, now).unwrap();
-    collector.sweep_orphans().unwrap();
+    collector.sweep_orphans(|| Ok(())).unwrap();
     collector.record_sweep(RETENTION, &mut collection);
     owner.finish_collection(&collection).unwrap();
     file

@@ -105,11 +105,48 @@ fn only_unpublished_files_of_fenced_generations_are_swept() {
     let owner = fixture.acquire_shard("second");
     let orphan = upload_chunk(&former_owner.create_uploader(), vec![1]);
     let new_file = upload_chunk(&owner.create_uploader(), vec![1]);
-    assert_eq!(former_owner.create_collector().sweep_orphans().unwrap(), 0);
-    assert_eq!(owner.create_collector().sweep_orphans().unwrap(), 1);
+    assert_eq!(
+        former_owner
+            .create_collector()
+            .sweep_orphans(|| Ok(()))
+            .unwrap(),
+        0
+    );
+    assert_eq!(
+        owner.create_collector().sweep_orphans(|| Ok(())).unwrap(),
+        1
+    );
     let files = [dropped_file, live_file, orphan, new_file];
     assert_eq!(
         files.map(|file| fixture.contains_object(&file)),
         [true, true, false, true]
+    );
+}
+
+#[test]
+fn owner_spares_a_cluster_that_is_created_again_in_its_prefix() {
+    let fixture = Fixture::new();
+    let mut old_owner = fixture.acquire_shard("first");
+    let bucket = &fixture.bucket;
+    (bucket.delete_object(&lakeshared_lake::get_manifest_name(SHARD))).unwrap();
+    let (file, mut manifest) = (
+        upload_chunk(&fixture.uploader, vec![1]),
+        Manifest::new(SHARD, Lsn(100)),
+    );
+    manifest.state_chunks.insert("clog".into(), file.clone());
+    create_manifest(bucket, &manifest).unwrap();
+    let owner = fixture.acquire_shard("first");
+    let result = old_owner.publish(&Manifest::new(SHARD, Lsn(200)));
+    assert!(matches!(result, Err(LakeError::ReplacedCluster)));
+    let collector = old_owner.create_collector();
+    assert!(
+        collector
+            .sweep_orphans(|| Err(LakeError::ReplacedCluster))
+            .is_err()
+    );
+    assert!(fixture.contains_object(&file));
+    assert_eq!(
+        lakeshared_lake::read_manifest(bucket, SHARD).unwrap(),
+        *owner.get_manifest()
     );
 }

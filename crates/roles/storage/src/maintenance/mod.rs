@@ -225,6 +225,7 @@ impl Maintainer {
             || (manifest.owner == *node_name && manifest.generation <= self.max_own_generation)
             || self.has_owner_failed(&manifest, environment);
         if should_take_over {
+            self.shard.context.check_cluster()?;
             // The write can land even if it fails.
             self.max_own_generation = manifest.generation.next();
             let Some(ownership) = ShardOwner::take_over(&self.watcher, node_name)? else {

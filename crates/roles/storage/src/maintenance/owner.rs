@@ -229,6 +229,7 @@ impl Owner {
             return Ok(());
         }
         let (sender, receiver) = crossbeam_channel::bounded(1);
+        let context = shard.context.clone();
         let (collector, shard) = (self.ownership.create_collector(), shard.id);
         let is_sweep_due = self.sweep_timer.check_due(now);
         if is_sweep_due && self.get_manifest().gc.get_archive_count() > 0 {
@@ -239,7 +240,7 @@ impl Owner {
         environment.submit_collection(Box::new(move || {
             let mut result = collector.delete_expired_files(retention, now);
             if is_sweep_due {
-                let sweep_result = collector.sweep_orphans().map(drop);
+                let sweep_result = (collector.sweep_orphans(|| context.check_cluster())).map(drop);
                 if let (Ok(collection), Ok(()), false) =
                     (&mut result, &sweep_result, can_have_own_orphans)
                 {

@@ -155,6 +155,7 @@ impl CommandSimulation {
                 LakeError::OvertakenBackup
                 | LakeError::UnknownSnapshot(_)
                 | LakeError::MissingManifest(_)
+                | LakeError::ReplacedCluster
                 | LakeError::Bucket(BucketError::Conflict { .. }),
             ) => Ok(()),
             result => allow_store_errors(result.map_err(Into::into)).map(drop),
@@ -251,7 +252,7 @@ impl CommandSimulation {
         let mut node = nodes.remove(index);
         drop(nodes);
         if self.choose_index(2) == 0 {
-            node.owner.create_collector().sweep_orphans()?;
+            node.owner.create_collector().sweep_orphans(|| Ok(()))?;
         } else {
             let file = upload_chunk(&node.owner.create_uploader(), 1)?;
             let mut manifest = build_manifest(Lsn(self.generate_number()), [file]);
