@@ -19,11 +19,10 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use crate::column::{Column, ColumnType};
 use crate::data_file::has_prescribed_type;
 
-const HIDDEN_COLUMN_NAMES: [&str; 8] = [
+const HIDDEN_COLUMN_NAMES: [&str; 7] = [
     "_ls_visible",
     "_ls_block",
     "_ls_offset",
-    "_ls_pending_inserter",
     "_ls_pending_deleter",
     "_ls_overflow",
     "_ls_tuple",
@@ -36,6 +35,8 @@ pub(crate) type Address = (BlockNumber, u16);
 pub(crate) struct ReusedImage {
     pub(crate) file: FileRef,
     pub(crate) row_count: u64,
+    /// Whether it stores a tuple that is rolled back, uncommitted or dead at its own LSN.
+    has_invisible_tuple: bool,
     /// Ascending positions in the file.
     pub(crate) deleted_positions: Vec<u64>,
     /// The stripe's rows are the image's undeleted ones, and those visible at these addresses.
@@ -92,16 +93,23 @@ pub(crate) fn plan_stripe(
     let mut reused_image = ReusedImage {
         file: image.file,
         row_count: 0,
+        has_invisible_tuple: false,
         deleted_positions: Vec::new(),
         tail_addresses: BTreeSet::new(),
     };
     let events = history.events.iter();
     let events = events.take_while(|(event_lsn, _)| *event_lsn <= lsn);
     let kept_block_count = reused_image.add_changes(stripe, events.map(|(_, event)| event))?;
-    let checked_columns = list_checked_columns(columns, &metadata.descriptor);
+    let checked_columns = list_checked_columns(columns, &metadata.descriptor, current);
     for batch in read_hidden_columns(builder, &checked_columns)? {
         (reused_image.add_rows(&batch?, &checked_columns, kept_block_count))
             .with_context(|| format!("{} lacks a hidden column", reused_image.file.name))?;
+    }
+    // Position deletes hide a row only from queries, and not from whoever opens the file.
+    if reused_image.has_invisible_tuple {
+        return Ok(StripePlan::Copy(
+            "an image has rolled-back, uncommitted or dead rows",
+        ));
     }
     if reused_image.deleted_positions.len() as u64 == reused_image.row_count {
         return Ok(StripePlan::Copy(
@@ -152,12 +160,20 @@ impl CheckedColumn {
     }
 }
 
-fn list_checked_columns(columns: &[Column], image: &TableDescriptor) -> Vec<CheckedColumn> {
+/// `current` must have `columns`. Its type counts, because `text` becomes `bpchar` without a rewrite.
+fn list_checked_columns(
+    columns: &[Column],
+    image: &TableDescriptor,
+    current: &TableDescriptor,
+) -> Vec<CheckedColumn> {
     use type_oids::{BPCHAR, FLOAT4, FLOAT8};
     let describe_column = |column: &Column| {
         let attribute_index = column.id as usize - 1;
         let stored = image.columns.get(attribute_index)?;
-        let (type_oid, has_missing_value) = (stored.type_oid, stored.missing_value != Datum::Null);
+        let is_padded = column.column_type == ColumnType::String
+            && current.columns[attribute_index].type_oid == BPCHAR;
+        let type_oid = if is_padded { BPCHAR } else { stored.type_oid };
+        let has_missing_value = stored.missing_value != Datum::Null;
         let is_checked = has_missing_value || [BPCHAR, FLOAT4, FLOAT8].contains(&type_oid);
         is_checked.then_some(CheckedColumn {
             attribute_index,
@@ -220,21 +236,12 @@ impl ReusedImage {
         checked_columns: &[CheckedColumn],
         kept_block_count: BlockNumber,
     ) -> Option<()> {
-        let [
-            visible,
-            block,
-            offset,
-            inserter,
-            deleter,
-            overflow,
-            tuple,
-            flags,
-        ] = HIDDEN_COLUMN_NAMES.map(|name| batch.column_by_name(name));
+        let [visible, block, offset, deleter, overflow, tuple, flags] =
+            HIDDEN_COLUMN_NAMES.map(|name| batch.column_by_name(name));
         let (visible, overflow, tuple) = (visible?.as_boolean_opt()?, overflow?, tuple?);
-        let [block, offset, inserter, deleter, flags] = [block, offset, inserter, deleter, flags]
+        let [block, offset, deleter, flags] = [block, offset, deleter, flags]
             .map(|column| Some(column?.as_primitive_opt::<UInt32Type>()?.values()));
-        let (block, offset, inserter, deleter) = (block?, offset?, inserter?, deleter?);
-        let flags = flags?;
+        let (block, offset, deleter, flags) = (block?, offset?, deleter?, flags?);
         for row in 0..batch.num_rows() {
             let address = (block[row], offset[row] as u16);
             let is_visible = visible.value(row) && address.0 < kept_block_count;
@@ -247,7 +254,9 @@ impl ReusedImage {
                 || deleter[row] != 0
                 || overflow.is_valid(row)
                 || tuple.is_valid(row);
-            if inserter[row] != 0 || (is_visible && is_inexact) {
+            // A page without tuples has a row with offset 0.
+            self.has_invisible_tuple |= !visible.value(row) && address.1 != 0;
+            if is_visible && is_inexact {
                 self.tail_addresses.insert(address);
             }
             if !is_visible || self.tail_addresses.contains(&address) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
-use lakeshared_config::ClusterConfig;
+use lakeshared_config::{ClusterConfig, is_branch_prefix};
 use lakeshared_lake::{FileCache, HistoryPin, Manifest, ShardReader, map_concurrently};
 use lakeshared_sql_client::{Client, SELECT_SNAPSHOT_LSN};
 use lakeshared_storage_client::StorageClient;
@@ -84,7 +84,14 @@ impl<'a> Publication<'a> {
         client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
         let row = client.query_one(SELECT_SNAPSHOT_LSN, &[])?;
         let lsn: Lsn = row.get::<_, &str>(0).parse()?;
-        let tables = read_tables(&mut client, table_names, options)?;
+        let mut tables = read_tables(&mut client, table_names, options)?;
+        if is_branch_prefix(&config.object_store.prefix) {
+            let leaves = tables.iter_mut().flat_map(|table| &mut table.leaves);
+            for leaf in leaves.flatten() {
+                let reason = "a branch's images can have values that its script has masked";
+                leaf.copy_reason = Some(reason.to_owned());
+            }
+        }
         let flush_result = StorageClient::new(config).flush_shards(lsn, false);
         flush_result.with_context(|| format!("storage nodes cannot publish LSN {lsn}"))?;
         let source = ImageSource {

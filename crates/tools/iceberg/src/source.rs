@@ -111,8 +111,11 @@ impl SourceTable {
             }
         }
         ensure!(!columns.is_empty(), "{name} has no column");
+        let attribute_names: Vec<Option<String>> = row.get(4);
         let build_leaves = |rows: Vec<postgres::Row>| {
-            let leaves = rows.iter().map(|row| build_leaf(row, &columns, options));
+            let leaves = rows
+                .iter()
+                .map(|row| build_leaf(row, &columns, attribute_names.len(), options));
             leaves.collect::<anyhow::Result<_>>()
         };
         let leaves = select_scanned_leaves(client, sql_name, rows)?.map(build_leaves);
@@ -126,7 +129,7 @@ impl SourceTable {
             id: (row.get(5), oid),
             name,
             sql_name: sql_name.to_owned(),
-            attribute_names: row.get(4),
+            attribute_names,
             expressions: columns.iter().map(build_expression).collect(),
             exact_scales: columns
                 .iter()
@@ -178,6 +181,7 @@ fn select_scanned_leaves(
 fn build_leaf(
     row: &postgres::Row,
     columns: &[SourceColumn],
+    parent_attribute_count: usize,
     options: &ColumnOptions,
 ) -> anyhow::Result<Leaf> {
     let sql_name: String = row.get("sql_name");
@@ -206,9 +210,13 @@ fn build_leaf(
         .find(|name| options.excluded_columns.contains(name));
     let exclusion_reason =
         excluded_name.map(|name| format!("the images contain the excluded column {name:?}"));
+    // Its images have field IDs that a later column of the parent can get.
+    let width_reason = (parent_attribute_count < attribute_names.len())
+        .then(|| format!("{sql_name} has, or had, more columns than its parent"));
     Ok(Leaf {
         has_parent_numbers: columns.iter().all(has_parent_number),
-        copy_reason: exclusion_reason.or_else(|| columns.iter().find_map(find_reason)),
+        copy_reason: (exclusion_reason.or_else(|| columns.iter().find_map(find_reason)))
+            .or(width_reason),
         relation: RelationId {
             tablespace: row.get("tablespace"),
             database: row.get("database"),
