@@ -45,4 +45,4 @@ pub use import::upload_data_directory;
 pub use node::run_node;
 pub use restore::{RestoreReport, find_published_position, restore_cluster};
 pub use subscriptions::DetachedSubscription;
-pub use verify::{ObjectReport, verify_objects};
+pub use verify::{IntactKeys, ObjectReport, verify_objects};

@@ -1,16 +1,18 @@
 //! Verification of a cluster's objects against its manifests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{Context as _, anyhow, bail, ensure};
 use bytes::Bytes;
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{
     FileRef, HistoryPin, ImageEntry, ImageKind, LakeError, LogFile, LogFileEntry, Manifest,
-    decode_page_image, map_concurrently, read_manifest,
+    Snapshot, decode_page_image, map_concurrently, read_manifest, read_snapshots,
 };
 use lakeshared_parquet_image::{ImageReader, ImageSummary, SummarizedImage};
 use lakeshared_pgformat::BlockChange;
@@ -37,61 +39,148 @@ struct Expectation<'a> {
     log_file: Option<&'a LogFileEntry>,
 }
 
-/// Checks that each file of each manifest exists, has its size and checksum, and decodes to what the
-/// manifest states. An unavailable object store is an error, and not a problem in the report.
+/// The whole keys of the files that are known to be intact. Snapshots and branches share most files.
+#[derive(Default)]
+pub struct IntactKeys(HashSet<String>);
+
+struct Verifier<'a> {
+    context: Context,
+    pin: HistoryPin,
+    key_prefix: String,
+    intact_keys: &'a mut IntactKeys,
+    report_progress: ProgressCallback<'a>,
+}
+
+/// Checks that each file of each manifest and snapshot exists, has its size and checksum, and decodes to
+/// what the manifest states. A bucket of backups has only snapshots.
+///
+/// An unavailable object store is an error, and not a problem in the report.
 pub fn verify_objects(
     config: &ClusterConfig,
     bucket: &Bucket,
+    has_only_snapshots: bool,
+    intact_keys: &mut IntactKeys,
     work_directory: &Path,
     report_progress: ProgressCallback<'_>,
 ) -> anyhow::Result<ObjectReport> {
-    let pin = HistoryPin::acquire(
-        bucket,
-        config.get_shard_layout(),
-        "verify",
-        config.storage.command_pin_lifetime,
-    )?;
-    let context = Context::new(config, "verify", bucket.clone(), work_directory)?;
+    let mut verifier = Verifier {
+        pin: HistoryPin::acquire(
+            bucket,
+            config.get_shard_layout(),
+            "verify",
+            config.storage.command_pin_lifetime,
+        )?,
+        context: Context::new(config, "verify", bucket.clone(), work_directory)?,
+        key_prefix: config.object_store.get_object_prefix(),
+        intact_keys,
+        report_progress,
+    };
     let mut report = ObjectReport::default();
-    let mut manifests = Vec::new();
-    for shard in pin.get_layout().list_shards() {
-        let manifest = read_manifest(bucket, shard).map_err(anyhow::Error::from);
-        manifests.extend(report.record_result(manifest)?);
+    if !has_only_snapshots {
+        verifier.check_shards(&mut report)?;
     }
-    let expectations: Vec<_> = (manifests.iter())
-        .flat_map(|manifest| list_expectations(manifest))
-        .collect();
-    let total_bytes = expectations.iter().map(|item| item.file.byte_count).sum();
-    (report.object_count, report.byte_count) = (expectations.len(), total_bytes);
-    let completed_bytes = AtomicU64::new(0);
-    let problems = map_concurrently(&expectations, IO_CONCURRENCY, |expectation| {
-        let FileRef {
-            name, byte_count, ..
-        } = expectation.file;
-        let mut report = ObjectReport::default();
-        report.record_result(check_file(&context, expectation).context(name.clone()))?;
-        let earlier_bytes = completed_bytes.fetch_add(*byte_count, Ordering::Relaxed);
-        report_progress(earlier_bytes + byte_count, total_bytes);
-        anyhow::Ok(report.problems)
-    })?;
-    report.problems.extend(problems.into_iter().flatten());
-    if report.problems.is_empty() {
-        for manifest in &manifests {
-            let result = Catalog::decode(manifest).and_then(|_| download_state(&context, manifest));
-            report.record_result(result.context(format!("shard {}", manifest.shard)))?;
+    let snapshots = report.record_result(read_snapshots(bucket).map_err(Into::into))?;
+    for (name, snapshot) in snapshots.unwrap_or_default() {
+        if snapshot.is_readable(SystemTime::now()) {
+            verifier.check_snapshot(&name, &snapshot, &mut report)?;
         }
     }
-    for shard in config.shard_map.list_initial_shards() {
-        // An unreadable manifest has been reported.
-        if manifests
-            .iter()
-            .any(|manifest| manifest.shard.get_index() == shard.get_index())
-        {
-            check_history(bucket, shard, &manifests, &mut report)?;
-        }
-    }
-    pin.check_continuity()?;
+    verifier.pin.check_continuity()?;
     Ok(report)
+}
+
+impl Verifier<'_> {
+    fn check_shards(&mut self, report: &mut ObjectReport) -> anyhow::Result<()> {
+        let mut manifests = Vec::new();
+        for shard in self.pin.get_layout().list_shards() {
+            let manifest = read_manifest(self.pin.get_bucket(), shard).map_err(anyhow::Error::from);
+            manifests.extend(report.record_result(manifest)?);
+        }
+        self.check_files(&manifests, report)?;
+        if report.problems.is_empty() {
+            for manifest in &manifests {
+                let result =
+                    Catalog::decode(manifest).and_then(|_| download_state(&self.context, manifest));
+                report.record_result(result.context(format!("shard {}", manifest.shard)))?;
+            }
+        }
+        for shard in self.context.shard_map.list_initial_shards() {
+            // An unreadable manifest has been reported.
+            if manifests
+                .iter()
+                .any(|manifest| manifest.shard.get_index() == shard.get_index())
+            {
+                check_history(self.pin.get_bucket(), shard, &manifests, report)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_snapshot(
+        &mut self,
+        name: &str,
+        snapshot: &Snapshot,
+        report: &mut ObjectReport,
+    ) -> anyhow::Result<()> {
+        let (bucket, earlier_count) = (self.pin.get_bucket().clone(), report.problems.len());
+        let layout = self.context.shard_map.get_layout(snapshot.doubling_count);
+        let manifests = match snapshot.read_manifests(&bucket, layout, name) {
+            Err(LakeError::UnknownSnapshot(_)) => Err(anyhow!("one of its holds is missing")),
+            result => result.map_err(Into::into),
+        };
+        let manifests = report.record_result(manifests)?;
+        self.check_files(&manifests.unwrap_or_default(), report)?;
+        let problems = report.problems.split_off(earlier_count);
+        // The pin does not keep the files of a snapshot that is deleted or expires meanwhile.
+        if !problems.is_empty()
+            && read_snapshots(&bucket)?.get(name) == Some(snapshot)
+            && snapshot.is_readable(SystemTime::now())
+        {
+            let problems = problems.iter();
+            (report.problems).extend(problems.map(|text| format!("snapshot {name}: {text}")));
+        }
+        Ok(())
+    }
+
+    /// It skips the files that are known to be intact.
+    fn check_files(
+        &mut self,
+        manifests: &[Arc<Manifest>],
+        report: &mut ObjectReport,
+    ) -> anyhow::Result<()> {
+        let build_key = |file: &FileRef| {
+            let mut file = file.clone();
+            file.add_foreign_prefix(&self.key_prefix);
+            file.name
+        };
+        let expectations: Vec<_> = (manifests.iter())
+            .flat_map(|manifest| list_expectations(manifest))
+            .filter(|item| !self.intact_keys.0.contains(&build_key(item.file)))
+            .collect();
+        let total_bytes: u64 = expectations.iter().map(|item| item.file.byte_count).sum();
+        report.object_count += expectations.len();
+        let earlier_bytes = report.byte_count;
+        report.byte_count += total_bytes;
+        let completed_bytes = AtomicU64::new(earlier_bytes);
+        let problems = map_concurrently(&expectations, IO_CONCURRENCY, |expectation| {
+            let FileRef {
+                name, byte_count, ..
+            } = expectation.file;
+            let mut file_report = ObjectReport::default();
+            let result = check_file(&self.context, expectation);
+            file_report.record_result(result.context(name.clone()))?;
+            let earlier_bytes = completed_bytes.fetch_add(*byte_count, Ordering::Relaxed);
+            (self.report_progress)(earlier_bytes + byte_count, report.byte_count);
+            anyhow::Ok(file_report.problems)
+        })?;
+        for (expectation, problems) in expectations.iter().zip(problems) {
+            if problems.is_empty() {
+                self.intact_keys.0.insert(build_key(expectation.file));
+            }
+            report.problems.extend(problems);
+        }
+        Ok(())
+    }
 }
 
 impl ObjectReport {

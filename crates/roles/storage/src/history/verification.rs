@@ -13,6 +13,7 @@ use lakeshared_lake::{
     read_shard_trees,
 };
 use lakeshared_types::ShardId;
+use parking_lot::Mutex;
 
 use crate::context::IO_CONCURRENCY;
 use crate::verify::ObjectReport;
@@ -22,6 +23,7 @@ use crate::verify::ObjectReport;
 struct StoredNames {
     hasher: RandomState,
     hashes: HashSet<u64>,
+    foreign_hashes: Mutex<HashSet<u64>>,
 }
 
 impl StoredNames {
@@ -36,19 +38,28 @@ impl StoredNames {
             .map(drop)
     }
 
-    /// The listings lack the files of a branch's parent.
-    fn check_names<'a>(&self, names: impl IntoIterator<Item = &'a String>) -> anyhow::Result<()> {
-        let is_missing = |name: &&String| {
-            !is_foreign_file(name) && !self.hashes.contains(&self.hasher.hash_one(name))
-        };
-        let missing_names = BTreeSet::from_iter(names.into_iter().filter(is_missing));
-        ensure!(missing_names.is_empty(), "{missing_names:?}");
-        Ok(())
+    fn find_missing_names<'a>(
+        &self,
+        bucket: &Bucket,
+        names: impl IntoIterator<Item = &'a String>,
+    ) -> Result<BTreeSet<&'a String>, BucketError> {
+        let mut missing_names = BTreeSet::new();
+        for name in names {
+            let hash = self.hasher.hash_one(name);
+            if self.hashes.contains(&hash) || self.foreign_hashes.lock().contains(&hash) {
+                continue;
+            }
+            // The listings lack the files of a branch's parent.
+            match is_foreign_file(name).then(|| bucket.get_range(name, 0..1)) {
+                None | Some(Err(BucketError::NotFound { .. })) => _ = missing_names.insert(name),
+                Some(result) => _ = result.map(|_| self.foreign_hashes.lock().insert(hash))?,
+            }
+        }
+        Ok(missing_names)
     }
 }
 
-/// Checks `initial_shard` and its descendants. The caller's pin keeps the archives of `manifests`, and
-/// the files of a hold that is released meanwhile.
+/// Checks `initial_shard` and its descendants. The caller's pin keeps the archives of `manifests`.
 pub(crate) fn check_history(
     bucket: &Bucket,
     initial_shard: ShardId,
@@ -67,12 +78,31 @@ pub(crate) fn check_history(
     // A shard names only its own files and those of its ancestors, which come first.
     for (shard, holds) in shards {
         stored_names.add_directory(bucket, shard)?;
-        let result = stored_names.check_names(holds.list_file_names(SystemTime::now()));
+        let result = check_holds(bucket, shard, &holds, &stored_names);
         report.record_result(result.context("objects of published snapshots are missing"))?;
         if let Some(manifest) = manifests.iter().find(|manifest| manifest.shard == shard) {
             report.record_result(check_archives(bucket, manifest, &stored_names))?;
         }
     }
+    Ok(())
+}
+
+fn check_holds(
+    bucket: &Bucket,
+    shard: ShardId,
+    holds: &HoldCache,
+    stored_names: &StoredNames,
+) -> anyhow::Result<()> {
+    let held_names = holds.list_file_names(SystemTime::now());
+    let mut missing_names = stored_names.find_missing_names(bucket, held_names)?;
+    if !missing_names.is_empty() {
+        // The pin does not keep the files of a hold that is released or expires meanwhile.
+        let mut current_holds = HoldCache::default();
+        current_holds.refresh_holds(bucket, shard)?;
+        let held_names = current_holds.list_file_names(SystemTime::now());
+        missing_names.retain(|name| held_names.contains(name));
+    }
+    ensure!(missing_names.is_empty(), "{missing_names:?}");
     Ok(())
 }
 
@@ -89,8 +119,12 @@ fn check_archives(
     archives.retain(|archive| manifest.gc.retention_horizon < archive.entry.end_lsn);
     map_concurrently(&archives, IO_CONCURRENCY, |archive| {
         let (names, lsn) = (reader.list_needed_names(archive)?, archive.entry.end_lsn);
-        (stored_names.check_names(&names))
-            .with_context(|| format!("objects of the history before LSN {lsn} are missing"))
+        let missing_names = stored_names.find_missing_names(bucket, &names)?;
+        ensure!(
+            missing_names.is_empty(),
+            "objects of the history before LSN {lsn} are missing: {missing_names:?}"
+        );
+        Ok(())
     })
     .map(drop)
 }

@@ -59,7 +59,14 @@ impl Simulation {
 
     fn list_problems(&self) -> Vec<String> {
         let directory = tempfile::tempdir().unwrap();
-        let report = verify_objects(&self.config, &self.bucket, directory.path(), &|_, _| {});
+        let report = verify_objects(
+            &self.config,
+            &self.bucket,
+            false,
+            &mut Default::default(),
+            directory.path(),
+            &|_, _| {},
+        );
         report.unwrap().problems
     }
 

@@ -1,18 +1,20 @@
 //! The `verify` command.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use indicatif::HumanBytes;
-use lakeshared_bucket::{Bucket, BucketError};
+use lakeshared_bucket::{Bucket, BucketError, Versioned};
 use lakeshared_compute::verify_saved_files;
-use lakeshared_config::{ClusterConfig, Role};
-use lakeshared_membership::load_topology;
+use lakeshared_config::{BRANCH_NAME_PREFIX, ClusterConfig, Role, Secret};
+use lakeshared_lake::{LakeError, read_snapshots};
+use lakeshared_membership::{ClusterRecord, is_backup_bucket, load_source_topology, load_topology};
 use lakeshared_sql_client::{Client, DatabaseSelector, SqlError};
-use lakeshared_storage::verify_objects;
+use lakeshared_storage::{IntactKeys, verify_objects};
 use lakeshared_types::Oid;
 use postgres::error::SqlState;
 
+use super::branch::locate_branch;
 use super::{WorkDirectory, connect_to_database};
 use crate::admin::ConfigFile;
 use crate::cluster::read_access_rules;
@@ -88,37 +90,124 @@ pub fn verify_cluster(arguments: &VerifyArguments) -> anyhow::Result<()> {
 
 fn find_problems(arguments: &VerifyArguments, problems: &mut Vec<String>) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
-    load_topology(&config)?;
-    let progress = Progress::new("Verifying");
-    let bucket = Bucket::connect(&config.object_store)?;
-    let report = verify_objects(
-        &config,
-        &bucket,
-        arguments.work_directory.create()?.path(),
-        &|completed_bytes, total_bytes| progress.report_bytes(completed_bytes, total_bytes),
-    )?;
-    let size = HumanBytes(report.byte_count);
-    println!("Checked {} objects, {size}.", report.object_count);
-    problems.extend(report.problems);
-    for result in [
-        read_access_rules(&bucket, &config).map(drop),
-        verify_saved_files(&bucket),
-    ] {
-        match result {
-            Err(error)
-                if !matches!(error.downcast_ref(), Some(BucketError::Unavailable { .. })) =>
-            {
-                problems.push(format!("{error:#}"));
-            }
-            result => result?,
-        }
-    }
+    load_source_topology(&config)?;
+    let has_backups = is_backup_bucket(&Bucket::connect(&config.object_store)?)?;
+    let mut checker = ObjectChecker {
+        work_directory: &arguments.work_directory,
+        intact_keys: IntactKeys::default(),
+        object_count: 0,
+        byte_count: 0,
+    };
+    checker.check_cluster(&config, has_backups, problems)?;
+    let size = HumanBytes(checker.byte_count);
+    println!("Checked {} objects, {size}.", checker.object_count);
     // A query of a damaged object would only wait for it, or fail with the same message.
-    if problems.is_empty() && !arguments.objects_only {
+    if problems.is_empty() && !arguments.objects_only && !has_backups {
         let table_count = compare_databases(&config, problems)?;
         println!("Compared the pages and columns of {table_count} tables.");
     }
     Ok(())
+}
+
+struct ObjectChecker<'a> {
+    work_directory: &'a WorkDirectory,
+    intact_keys: IntactKeys,
+    object_count: usize,
+    byte_count: u64,
+}
+
+impl ObjectChecker<'_> {
+    /// Also checks each branch. The topology of `config` must be loaded.
+    fn check_cluster(
+        &mut self,
+        config: &ClusterConfig,
+        has_backups: bool,
+        problems: &mut Vec<String>,
+    ) -> anyhow::Result<()> {
+        let bucket = Bucket::connect(&config.object_store)?;
+        let progress = Progress::new("Verifying");
+        let report = verify_objects(
+            config,
+            &bucket,
+            has_backups,
+            &mut self.intact_keys,
+            self.work_directory.create()?.path(),
+            &|completed_bytes, total_bytes| progress.report_bytes(completed_bytes, total_bytes),
+        )?;
+        drop(progress);
+        self.object_count += report.object_count;
+        self.byte_count += report.byte_count;
+        problems.extend(report.problems);
+        record_problem(read_access_rules(&bucket, config).map(drop), problems)?;
+        if has_backups {
+            return Ok(());
+        }
+        record_problem(verify_saved_files(&bucket), problems)?;
+        let snapshots = match read_snapshots(&bucket) {
+            // It has been reported.
+            Err(LakeError::Bucket(BucketError::Corrupt { .. })) => return Ok(()),
+            result => result?,
+        };
+        for (snapshot_name, snapshot) in &snapshots {
+            let name = snapshot_name.strip_prefix(BRANCH_NAME_PREFIX);
+            let Some(name) = name.filter(|_| snapshot.is_readable(SystemTime::now())) else {
+                continue;
+            };
+            let mut branch_problems = Vec::new();
+            let result = self.check_branch(config, name, &mut branch_problems);
+            record_problem(result, &mut branch_problems)?;
+            if !branch_problems.is_empty()
+                && read_snapshots(&bucket)?.get(snapshot_name) == Some(snapshot)
+            {
+                let branch_problems = branch_problems.iter();
+                problems.extend(branch_problems.map(|text| format!("branch {name}: {text}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// It skips a branch whose creation or deletion has not finished.
+    fn check_branch(
+        &mut self,
+        parent: &ClusterConfig,
+        name: &str,
+        problems: &mut Vec<String>,
+    ) -> anyhow::Result<()> {
+        let store = locate_branch(parent, name);
+        let bucket = Bucket::connect(&store)?;
+        let record = ClusterRecord::find(&bucket)?.context("its record is missing")?;
+        if !record.value.is_complete {
+            return Ok(());
+        }
+        let mut config = ClusterConfig::new(Secret::default(), store);
+        (config.cluster_id, config.shard_map) = (record.value.cluster_id, record.value.shard_map);
+        config.storage = parent.storage.clone();
+        let result =
+            load_topology(&config).and_then(|()| self.check_cluster(&config, false, problems));
+        let is_same_branch = |current: Versioned<ClusterRecord>| {
+            current.value.is_complete && current.value.directory == record.value.directory
+        };
+        if ClusterRecord::find(&bucket)?.is_some_and(is_same_branch) {
+            return result;
+        }
+        problems.clear();
+        Ok(())
+    }
+}
+
+/// An unavailable object store stays an error.
+fn record_problem(result: anyhow::Result<()>, problems: &mut Vec<String>) -> anyhow::Result<()> {
+    let is_environment_failure = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(BucketError::Unavailable { .. }))
+            || (error.downcast_ref()).is_some_and(LakeError::is_store_unavailable)
+    };
+    match result {
+        Err(error) if !is_environment_failure(&error) => {
+            problems.push(format!("{error:#}"));
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 /// Returns the number of tables.

@@ -1,0 +1,15 @@
+# `verify` passed unreadable snapshots and branches, and failed intact clusters
+
+**Found by.** An independent tester (a model) of snapshots and branches.
+
+**Symptom.** `verify` printed "No problem found" for a snapshot that had lost a hold. It also reported missing objects if a snapshot was deleted while it ran.
+
+**Cause.** It went from the holds that exist to the names that exist. It never read the list of snapshots, a held file or a branch. It assumed that its pin keeps
+the files of a released hold, but those of an old snapshot are far below the pin.
+
+**Fix.** It reads each listed snapshot's manifests and files, and checks each branch like a cluster. It also accepts a bucket of backups. A problem counts only if its snapshot,
+hold or branch still exists after the check.
+
+**Cost.** It also downloads the files that only snapshots and branches have, each once.
+
+**Test.** `tests/test_verify_copies.py`.
