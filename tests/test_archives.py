@@ -1,6 +1,7 @@
 """History below the manifest window: `as_of`, restore, snapshots, branches and backups."""
 
 import json
+import os
 import re
 import subprocess
 import tomllib
@@ -13,7 +14,14 @@ import pytest
 from psycopg import errors
 from psycopg.conninfo import make_conninfo
 
-from harness.cluster import get_program, list_paths, run_program, wait_until
+from harness.cluster import (
+    DIST_DIRECTORY,
+    REPOSITORY_ROOT,
+    get_program,
+    list_paths,
+    run_program,
+    wait_until,
+)
 from harness.data_directory import XIDS_PER_SEGMENT, create_data_directory
 from harness.hosts import prepare_deployment
 from harness.suites import check_databases
@@ -165,30 +173,39 @@ def test_time_keeps_the_zone_in_which_it_was_set(reader):
         reader.execute("SELECT 1")
 
 
-def test_recipes_undo_an_update_and_a_drop(cluster):
-    """The commands are those of docs/history.md."""
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_recipes_undo_an_update_and_a_drop(cluster, is_partitioned):
+    """It runs the commands of docs/history.md."""
     cluster.query(CREATE_LOANS.format("fees"))
+    if is_partitioned:
+        cluster.query(
+            """ALTER TABLE fees RENAME TO all_fees;
+            CREATE TABLE fees (LIKE all_fees) PARTITION BY RANGE (id);
+            ALTER TABLE fees ATTACH PARTITION all_fees DEFAULT"""
+        )
     _, time = read_position(cluster)
     cluster.query("UPDATE fees SET balance = 0")
     past = make_conninfo(
         cluster.reader_dsn, options=f"-c lakeshared.as_of={time.replace(' ', 'T')}"
     )
 
-    def pipe_to_writer(text, *arguments):
-        command = [get_program("psql"), cluster.dsn, "-1", "-v", "ON_ERROR_STOP=1", *arguments]
-        subprocess.run(command, input=text, text=True, check=True)
+    manual = (REPOSITORY_ROOT / "docs" / "history.md").read_text()
+    recipes = dict(re.findall(r"(?ms)^# (UPDATE|DROP) .*?\n(.*?)\n(?:\n|```)", manual))
+    path = f"{DIST_DIRECTORY / 'bin'}:{os.environ['PATH']}"
+    environment = {**os.environ, "PATH": path, "PAST": past, "WRITER_DSN": cluster.dsn}
 
-    pipe_to_writer(
-        run_program("psql", past, "-c", "COPY fees (id, balance) TO STDOUT"),
-        "-cCREATE TEMP TABLE past AS SELECT id, balance FROM fees LIMIT 0",
-        "-c\\copy past FROM pstdin",
-        "-cUPDATE fees SET balance = past.balance FROM past WHERE past.id = fees.id",
-    )
+    def run_recipe(name):
+        subprocess.run(
+            ["bash", "-eo", "pipefail", "-c", recipes[name]], env=environment, check=True
+        )
+
+    run_recipe("UPDATE")
     assert cluster.query("SELECT sum(balance) FROM fees") == [(5_000_000,)]
     cluster.query("DROP TABLE fees")
     wait_until_archived(cluster, read_position(cluster)[0])
-    pipe_to_writer(run_program("pg_dump", past, "--table=fees"), "-f-")
+    run_recipe("DROP")
     assert cluster.query("SELECT sum(balance) FROM fees") == [(5_000_000,)]
+    cluster.query("DROP TABLE fees")
 
 
 def test_bad_arguments_change_nothing(cluster):

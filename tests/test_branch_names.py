@@ -143,24 +143,22 @@ def test_interrupted_creation_frees_its_name(cluster, is_deleted):
         create_branch(cluster, config_path)
 
 
-def test_branch_of_a_branch_keeps_its_parent(cluster):
-    outer_path = write_branch_config(cluster, "outer")
-    inner_path = write_config_copy(
-        outer_path,
-        cluster.directory / "inner.toml",
-        prefix="branches/outer/branches/inner",
-        cluster_id="inner",
-        cluster_secret="i" * 32,
-    )
+def test_branch_of_a_branch_keeps_its_parent(cluster, start_cluster):
     for _ in range(2):
-        create_branch(cluster, outer_path)
-        lsn = cluster.run_admin_command("branch", "list").split("outer\t")[1].split()[0]
-        arguments = ["inner", f"--config={outer_path}"]
-        creation_options = [f"--branch-config={inner_path}", f"--to-lsn={lsn}"]
-        run_program("lakeshared", "branch", "create", *arguments, *creation_options)
+        options = [f"--branch={cluster.config_path}", "--branch-name=outer"]
+        outer = start_cluster(*SMALL_OPTIONS, *options)
+        inner_path = write_config_copy(
+            outer.config_path,
+            cluster.directory / "inner.toml",
+            prefix="branches/outer/branches/inner",
+            cluster_id="inner",
+            cluster_secret="i" * 32,
+        )
+        create_branch(outer, inner_path)
+        outer.stop()
         with pytest.raises(RuntimeError, match="has branches"):
-            cluster.run_admin_command("branch", "delete", "outer", "--force")
+            cluster.run_admin_command("branch", "delete", "outer")
         check_objects(inner_path)
-        run_program("lakeshared", "branch", "delete", *arguments)
+        outer.run_admin_command("branch", "delete", "inner")
         cluster.run_admin_command("branch", "delete", "outer")
         assert list_object_names(cluster, "outer") == ["cluster", "cluster"]

@@ -1,5 +1,6 @@
-//! The first start of a branch: its writer replaces the parent's passwords and runs the initial
-//! script, and admits only tool sessions until then. After a crash, the next writer starts over.
+//! The first start of a branch: its writer rolls back the parent's prepared transactions, replaces its
+//! passwords and runs the initial script. It admits only tool sessions until then. After a crash, the
+//! next writer starts over.
 
 use std::ffi::{CStr, CString, c_int};
 use std::io::Write;
@@ -18,6 +19,35 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::prelude::*;
 
 use crate::tool_sessions::{is_tool_session, pg_be_scram_build_secret};
+
+/// They override the defaults that the owner of a database can set.
+const SESSION_SETTINGS: &str = "
+    SET ROLE NONE; SET search_path = pg_catalog, pg_temp; SET client_encoding = SQL_ASCII;
+    SET statement_timeout = 0; SET lock_timeout = 0; SET transaction_timeout = 0;
+    SET default_transaction_read_only = off; SET default_transaction_isolation = 'read committed';";
+const SELECT_PREPARED_DATABASES: &str = "
+    SELECT oid FROM pg_database WHERE datname IN (SELECT database FROM pg_prepared_xacts)";
+const ROLL_BACK_PREPARED: &str = r"
+    SELECT format('ROLLBACK PREPARED %L', gid) FROM pg_prepared_xacts
+    WHERE database = current_database() \gexec";
+/// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted.
+const SELECT_OPEN_DATABASES: &str = "
+    SELECT oid FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
+/// Statistics have sample values. `ANALYZE` keeps those of an empty table, so they are deleted first, and
+/// a running autovacuum worker can have sampled before the script. A table whose `ANALYZE` fails has none.
+const REBUILD_STATISTICS: &str = r"
+    SELECT pg_terminate_backend(pid, 3600000) FROM pg_stat_activity
+    WHERE backend_type = 'autovacuum worker' AND datname = current_database();
+    DELETE FROM pg_statistic WHERE starelid >= 16384;
+    DELETE FROM pg_statistic_ext_data;
+    \set ON_ERROR_STOP off
+    SELECT format('ANALYZE %s', oid::regclass) FROM pg_class
+    WHERE oid >= 16384 AND relkind IN ('r', 'm', 'p') AND relpersistence <> 't' AND NOT relispartition \gexec";
+/// `psql` would roll an open transaction back, and succeed. `DISCARD ALL` fails in one.
+const TRANSACTION_CHECK: [&str; 2] = [
+    r"--command=\warn the script must commit its last transaction:",
+    "--command=DISCARD ALL",
+];
 
 type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut pg_sys::Port, c_int)>;
 
@@ -92,6 +122,12 @@ extern "C-unwind" fn lakeshared_set_up_branch(_argument: pg_sys::Datum) {
 }
 
 fn run_scripts(node: &NodeContext) -> anyhow::Result<()> {
+    // They would block the script, or commit unmasked rows and passwords after it.
+    for oid in select_databases(node, SELECT_PREPARED_DATABASES)? {
+        run_statements(node, &oid, ROLL_BACK_PREPARED).with_context(|| {
+            format!("cannot roll back the prepared transactions of the database with OID {oid}")
+        })?;
+    }
     let password = match &node.config.writer.superuser_password {
         Some(password) => format!("'{}'", build_scram_secret(&password.0)?),
         None => "NULL".to_owned(),
@@ -99,10 +135,17 @@ fn run_scripts(node: &NodeContext) -> anyhow::Result<()> {
     let statements = format!(
         "BEGIN READ WRITE; UPDATE pg_catalog.pg_authid SET rolpassword = NULL; ALTER ROLE {TOOL_ROLE} PASSWORD {password}; COMMIT"
     );
-    run_psql(node, ANY_DATABASE_SUFFIX, statements.as_bytes())?;
+    run_statements(node, ANY_DATABASE_SUFFIX, &statements)?;
     let script = std::fs::read(BRANCH_SCRIPT_PATH)?;
     if !script.trim_ascii().is_empty() {
-        run_psql(node, "", &script)?;
+        run_psql(node, "", &script, &TRANSACTION_CHECK, Stdio::null())?;
+        ensure!(
+            select_databases(node, SELECT_PREPARED_DATABASES)?.is_empty(),
+            "the script must commit its prepared transactions"
+        );
+        for oid in select_databases(node, SELECT_OPEN_DATABASES)? {
+            run_statements(node, &oid, REBUILD_STATISTICS)?;
+        }
     }
     flush_through(store_file(BRANCH_SCRIPT_PATH, &[]));
     Ok(std::fs::write(BRANCH_SCRIPT_PATH, [])?)
@@ -122,7 +165,27 @@ fn build_scram_secret(password: &str) -> anyhow::Result<String> {
     }
 }
 
-fn run_psql(node: &NodeContext, application_suffix: &str, script: &[u8]) -> anyhow::Result<()> {
+/// Returns the OIDs that `query` selects.
+fn select_databases(node: &NodeContext, query: &str) -> anyhow::Result<Vec<String>> {
+    let output = String::from_utf8(run_statements(node, ANY_DATABASE_SUFFIX, query)?)?;
+    Ok(output.lines().map(str::to_owned).collect())
+}
+
+/// Returns the rows of the results. `database` is an OID or [`ANY_DATABASE_SUFFIX`].
+fn run_statements(node: &NodeContext, database: &str, statements: &str) -> anyhow::Result<Vec<u8>> {
+    let script = format!("{SESSION_SETTINGS}\n{statements}\n");
+    let options = ["--quiet", "--tuples-only", "--no-align"];
+    run_psql(node, database, script.as_bytes(), &options, Stdio::piped())
+}
+
+/// Returns the standard output, if `stdout` is a pipe. Commands in `options` run after `script`.
+fn run_psql(
+    node: &NodeContext,
+    application_suffix: &str,
+    script: &[u8],
+    options: &[&str],
+    stdout: Stdio,
+) -> anyhow::Result<Vec<u8>> {
     let (host, port) = split_address(&node.address).context("the node's address has no port")?;
     // SAFETY: the postmaster sets this C string before it forks.
     let server_path = unsafe { CStr::from_ptr((&raw const pg_sys::my_exec_path).cast()) };
@@ -134,6 +197,7 @@ fn run_psql(node: &NodeContext, application_suffix: &str, script: &[u8]) -> anyh
             "--file=-",
             "--dbname=postgres",
         ])
+        .args(options)
         .envs([
             ("PGHOST", host),
             ("PGPORT", &port.to_string()),
@@ -148,7 +212,7 @@ fn run_psql(node: &NodeContext, application_suffix: &str, script: &[u8]) -> anyh
             derive_tool_password(&node.config.cluster_secret.0),
         )
         .stdin(Stdio::piped())
-        .stdout(Stdio::null())
+        .stdout(stdout)
         .stderr(Stdio::piped())
         .spawn()
         .context("cannot start psql")?;
@@ -163,5 +227,5 @@ fn run_psql(node: &NodeContext, application_suffix: &str, script: &[u8]) -> anyh
         "{}",
         String::from_utf8_lossy(&output.stderr).trim_end()
     );
-    Ok(())
+    Ok(output.stdout)
 }

@@ -182,11 +182,10 @@ impl ClusterRecord {
         self.directory = format!("{:016x}", rand::random::<u64>());
     }
 
-    /// No node runs with the result, and no object of the branch is needed any longer.
+    /// No node runs with the result.
     pub fn mark_deleted(&mut self) {
         (self.is_complete, self.cluster_id) = (false, DELETED_CLUSTER_ID.to_owned());
         (self.members, self.settings) = (Vec::new(), None);
-        self.replace_directory();
     }
 
     pub fn is_deleted(&self) -> bool {

@@ -22,6 +22,16 @@ use crate::subscriptions::{DetachedSubscription, detach_subscriptions, is_subscr
 const SHARED_CHUNK_PREFIXES: [&str; 3] = ["pg_xact/", "pg_multixact/", "relations/"];
 
 impl HistorySource {
+    /// Fails if the source is a branch whose initial script had not finished at this position.
+    pub fn check_initial_script(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.position.state.get_min_client_lsn() <= self.get_lsn(),
+            "the parent is a branch that had not finished its initial script at LSN {}; start it, or select a later position",
+            self.get_lsn()
+        );
+        Ok(())
+    }
+
     /// Uploads to `bucket` only what differs in a branch. A snapshot must hold the files of the
     /// parent, whose key prefix in the same S3 bucket is `parent_prefix`. The shard count of
     /// `shard_map` must be a multiple of the parent's.

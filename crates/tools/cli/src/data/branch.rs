@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_compute::read_stop_lsn;
 use lakeshared_config::{
@@ -156,11 +156,13 @@ impl BranchOptions {
             expected.shard_count,
             expected.blocks_per_stripe
         );
+        let source = target.open_source(parent, work_directory)?;
+        source.check_initial_script()?;
         Ok(PreparedBranch {
             shard_map: config.shard_map,
             options: self,
             parent,
-            source: target.open_source(parent, work_directory)?,
+            source,
             previous_snapshot: snapshots.remove(&format!("{NAME_PREFIX}{}", self.name)),
         })
     }
@@ -268,20 +270,26 @@ fn delete_branch(parent: &ClusterConfig, name: &str, is_forced: bool) -> anyhow:
 }
 
 /// Ends the branch whose directory `store` has. Returns false if it was marked already.
+///
+/// A second write replaces the directory, because nodes of an earlier release cannot read a record that
+/// names one.
 fn mark_deleted(
     bucket: &Bucket,
     store: &ObjectStoreConfig,
     name: &str,
     is_forced: bool,
 ) -> anyhow::Result<bool> {
+    let mut has_marked = false;
     loop {
         let mut record = ClusterRecord::find(bucket)?.context("its record has disappeared")?;
-        (store.directory.bind_directory(&record.value.directory))
-            .map_err(|_| anyhow!("another command has deleted or created branch {name:?}"))?;
-        if record.value.is_deleted() {
-            return Ok(false);
+        if store.directory.get_directory() != Some(&record.value.directory) {
+            ensure!(
+                has_marked,
+                "another command has deleted or created branch {name:?}"
+            );
+            return Ok(true);
         }
-        let is_complete = record.value.is_complete;
+        let (is_complete, is_deleted) = (record.value.is_complete, record.value.is_deleted());
         if is_complete {
             ensure!(
                 is_forced || has_stopped_writer(bucket)?,
@@ -292,15 +300,21 @@ fn mark_deleted(
                 "branch {name:?} has branches; delete those first"
             );
         }
-        record.value.mark_deleted();
+        match is_deleted {
+            true => record.value.replace_directory(),
+            false => record.value.mark_deleted(),
+        }
         match bucket.swap_record(RECORD_NAME, &record.version, &record.value) {
             Err(BucketError::Conflict { .. }) => continue,
             result => result.context("cannot mark the branch as deleted; repeat the command")?,
         };
+        if is_deleted {
+            return Ok(has_marked);
+        }
+        has_marked = true;
         if is_complete {
             std::thread::sleep(NODE_EXIT_DELAY);
         }
-        return Ok(true);
     }
 }
 

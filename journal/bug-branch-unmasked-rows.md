@@ -1,0 +1,21 @@
+# A masked branch showed the parent's values
+
+**Found by.** Independent testers (models) of branches and of copies. The script without `COMMIT` was a lead from a model's reading of the code.
+
+**Symptom.** Clients of a branch with `--init-sql` got unmasked data in four ways:
+
+- `COMMIT PREPARED` of a parent's transaction added rows and a password. If that transaction had a lock, the branch never opened, and logged nothing.
+- A branch of the branch, at a position before the script's end, opened without running that script.
+- A script with `BEGIN` and no `COMMIT` succeeded, and changed nothing.
+- `pg_stats` kept the parent's most common values.
+
+**Cause.** The first start knew only the committed rows. Only `as_of` and restores knew where the script ends.
+
+**Fix.** The writer rolls back every prepared transaction first, so a branch has exactly the commits of its position. After the script, it fails on an open
+or prepared transaction, deletes the statistics, and analyzes each table. `ANALYZE` alone would keep the statistics of a table that the script has emptied.
+`branch create` refuses a position at which the parent's script is pending.
+
+**Cost.** A branch with a script opens only after `ANALYZE` of all tables, which reads up to 30,000 pages of each. A prepared transaction cannot be committed on a branch.
+A branch must have started once before it can have branches.
+
+**Test.** `tests/test_branch_masking.py`.

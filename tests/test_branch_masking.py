@@ -1,0 +1,126 @@
+"""No client of a branch sees what its initial script has masked."""
+
+import pytest
+from pyarrow.parquet import read_table
+
+from harness.cluster import run_program
+from harness.copies import write_branch_config, write_config_copy
+from harness.iceberg import open_table
+
+SMALL_OPTIONS = ["--log-nodes=1", "--storage-nodes=1", "--scan-nodes=1"]
+MASKING_SCRIPT = r"""
+UPDATE customers SET name = 'masked' WHERE name = 'personal';
+\connect second
+DELETE FROM notes;
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    parent = start_module_cluster("--store-latency-ms=0..2", *SMALL_OPTIONS)
+    parent.query("CREATE DATABASE second")
+    parent.query(
+        """CREATE ROLE analyst;
+        CREATE TABLE customers AS SELECT id, CASE id % 2 WHEN 0 THEN 'personal' END AS name
+            FROM generate_series(1, 1000) id;
+        CREATE INDEX ON customers (upper(name));
+        CREATE STATISTICS pairs (mcv) ON name, (id % 2) FROM customers; ANALYZE customers"""
+    )
+    with parent.connect("second") as connection:
+        connection.execute(
+            """CREATE TABLE notes AS SELECT 'personal' AS body FROM generate_series(1, 9);
+            ANALYZE notes"""
+        )
+    parent.flush(image_all_stripes=True)
+    return parent
+
+
+@pytest.fixture(scope="module")
+def branch(cluster, start_module_cluster, tmp_path_factory):
+    """Its parent has prepared transactions with a new row, a new password and locks."""
+    transactions = [
+        ("postgres", "INSERT INTO customers VALUES (0, 'personal')"),
+        ("postgres", "CREATE ROLE clerk LOGIN PASSWORD 'production'"),
+        ("second", "ALTER ROLE analyst PASSWORD 'production'; UPDATE notes SET body = body"),
+    ]
+    for index, (database, sql) in enumerate(transactions):
+        with cluster.connect(database) as connection:
+            connection.execute(f"BEGIN; {sql}; PREPARE TRANSACTION 'it''s \\{index}'")
+    script_path = tmp_path_factory.mktemp("script") / "mask.sql"
+    script_path.write_text(MASKING_SCRIPT)
+    try:
+        return start_module_cluster(
+            *SMALL_OPTIONS,
+            "--readers=1",
+            f"--branch={cluster.config_path}",
+            "--branch-name=staging",
+            f"--init-sql={script_path}",
+        )
+    finally:
+        for index, (database, _) in enumerate(transactions):
+            with cluster.connect(database) as connection:
+                connection.execute(f"ROLLBACK PREPARED 'it''s \\{index}'")
+
+
+def test_prepared_transactions_are_rolled_back(branch):
+    assert branch.query("TABLE pg_prepared_xacts") == []
+    assert branch.query("SELECT count(*), max(name) FROM customers") == [(1000, "masked")]
+    assert branch.query("SELECT rolname FROM pg_authid WHERE rolpassword IS NOT NULL") == [
+        ("postgres",)
+    ]
+
+
+def test_statistics_have_only_masked_values(cluster, branch):
+    query = """SELECT (SELECT count(*) FROM pg_stats item WHERE item::text ILIKE %(value)s),
+        (SELECT count(*) FROM pg_stats_ext WHERE most_common_vals::text ILIKE %(value)s)"""
+
+    def count_statistics(source, database, value):
+        with source.connect(database) as connection:
+            return connection.execute(query, {"value": f"%{value}%"}).fetchone()
+
+    assert count_statistics(cluster, "postgres", "personal") == (2, 1)
+    assert count_statistics(cluster, "second", "personal") == (1, 0)
+    assert count_statistics(branch, "postgres", "personal") == (0, 0)
+    assert count_statistics(branch, "second", "personal") == (0, 0)
+    assert count_statistics(branch, "postgres", "masked") == (2, 1)
+
+
+def test_iceberg_files_have_only_masked_values(branch):
+    branch.run_admin_command("iceberg", "publish", "customers")
+    table = open_table(branch, "customers")
+    paths = [task.file.file_path for task in table.scan().plan_files()]
+    files = [read_table(table.io.new_input(path).open()) for path in paths]
+    assert {name for file in files for name in file["name"].to_pylist()} == {None, "masked"}
+
+
+def test_branch_of_a_position_before_the_end_of_the_script_is_refused(cluster, branch):
+    [(start_lsn,)] = cluster.query(
+        "SELECT oldest_lsn::text FROM lakeshared.history WHERE name = 'staging'"
+    )
+    unstarted_path = write_branch_config(cluster, "unstarted")
+    output = cluster.run_admin_command(
+        "branch", "create", "unstarted", f"--branch-config={unstarted_path}"
+    )
+    for name, parent_path, lsn in [
+        ("staging", branch.config_path, start_lsn),
+        ("unstarted", unstarted_path, output.split("LSN ")[1].split(".")[0]),
+    ]:
+        config_path = write_config_copy(
+            parent_path,
+            cluster.directory / "nested.toml",
+            prefix=f"branches/{name}/branches/nested",
+            cluster_id="nested",
+            cluster_secret="n" * 32,
+        )
+        arguments = [f"--config={parent_path}", f"--branch-config={config_path}", f"--to-lsn={lsn}"]
+        with pytest.raises(RuntimeError, match="had not finished its initial script"):
+            run_program("lakeshared", "branch", "create", "nested", *arguments)
+        assert run_program("lakeshared", "branch", "list", f"--config={parent_path}") == ""
+
+
+@pytest.mark.parametrize("ending", ["", "\n\\quit\n", "; PREPARE TRANSACTION 'mask'"])
+def test_script_that_does_not_commit_fails(cluster, start_cluster, tmp_path, ending):
+    (tmp_path / "mask.sql").write_text(f"BEGIN; UPDATE customers SET name = 'masked'{ending}")
+    options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/mask.sql"]
+    with pytest.raises(RuntimeError, match="the script must commit"):
+        start_cluster(*SMALL_OPTIONS, *options)
