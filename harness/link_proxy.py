@@ -19,6 +19,8 @@ class LinkFaults:
     is_blocked: bool = False
     refuses_new_connections: bool = False
     bytes_per_second: float = float("inf")
+    # Bytes in a request, and their replacement.
+    request_replacement: tuple[bytes, bytes] | None = None
 
 
 def forward_stream(
@@ -29,6 +31,8 @@ def forward_stream(
     def receive_chunks() -> None:
         with suppress(OSError):
             while (data := source.recv(1 << 20)) and not faults.is_blocked:
+                if faults.request_replacement and not is_reply:
+                    data = data.replace(*faults.request_replacement)
                 chunks.put((time.monotonic() + faults.reply_delay_seconds * is_reply, data))
         chunks.put(None)
 

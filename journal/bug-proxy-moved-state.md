@@ -24,6 +24,18 @@ A statement is restored as an invalidated plan source with its original result d
 
 A new analysis can resolve a name to a newer object, and `'now'` to a later time. PostgreSQL does the same after any invalidation.
 
-**Cost.** Each move transfers and parses all prepared statements of the session, not only those that it uses.
+**Cost.** Each move transfers and parses all prepared statements of the session, not only those that it uses. Two clients alternated on one server connection, on a shared 32-vCPU machine with a load
+of about 35. These are the medians of 600 requests, in three alternating runs:
 
-**Test.** `test_proxy_moves.py`, and `test_proxy_differential.py`, which compares each reply of generated sessions with a direct connection's.
+| Prepared statements of each client | Before, µs | After, µs |
+|---|---|---|
+| 0 | 817 to 926 | 873 to 938 |
+| 20 | 1,051 to 1,159 | 2,021 to 2,218 |
+| 250 | 632 to 1,138 | 5,567 to 9,340 |
+
+Each Parse also records nine settings. A round trip with a Parse and no move took 54 to 100 µs before and 44 to 114 after; it was slower in six of nine runs, by 11 to 56 µs.
+
+**Test.** `test_proxy_moves.py`, `test_proxy_mixed_releases.py`, and `test_proxy_differential.py`, which compares each reply of generated sessions with a direct connection's. Before the fix,
+all 12 of its seeds failed: one accepted a duplicate Parse, one lost a statement with a long name, and ten kept their connection after a skipped Query or a `COPY`.
+Limited to settings, its generator found the rounded value and the changed defaults. After the fix, 120 seeds passed.
+JDBC 42.5.5 and asyncpg 0.32 returned `fee = 1000` before, and `fee = 5` after.
