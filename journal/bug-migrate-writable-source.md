@@ -9,7 +9,8 @@ first, or a later `cancel` on a rehearsal cluster. Conversely, a session that op
 
 **Fix.** Each holds an advisory lock on both servers, and changes the setting only through the session that holds the source's. A marker, which is another setting
 of the database, changes in the same transaction and names the migration. A command removes only its own marker, never that of a moved database, and restores the
-original value with the last one. It then terminates the sessions that began in between. A cut-over looks for sessions before it changes anything.
+original value with the last one. It then terminates the sessions that began in between. Before it changes anything, a cut-over looks for sessions,
+and for roles whose own default would override the database's.
 
 A branch has its parent's system identifier, so the names of new migrations also depend on `cluster_id`.
 

@@ -152,6 +152,19 @@ def test_repeated_cut_over_detects_a_change_of_the_moved_source(cluster, stock_d
         migration.run_command("cut-over")
 
 
+def test_role_whose_default_keeps_the_source_writable_is_refused(cluster, stock_dsn):
+    schema = f"""{SCHEMA}; CREATE ROLE clerk LOGIN;
+        ALTER ROLE clerk SET default_transaction_read_only = off"""
+    migration = start_migration(cluster, stock_dsn, "overridden", schema)
+    with pytest.raises(RuntimeError, match="keep the source writable") as error:
+        migration.run_command("cut-over")
+    run_sql(migration.source, str(error.value).split("first: ")[1])
+    migration.run_command("cut-over")
+    migration.source = make_conninfo(migration.source, user="clerk")
+    assert migration.is_source_read_only()
+    run_sql(stock_dsn, "DROP ROLE clerk")
+
+
 def test_changed_database_setting_is_refused(cluster, stock_dsn):
     migration = start_migration(cluster, stock_dsn, "changed_setting")
     run_sql(migration.source, "REVOKE CONNECT ON DATABASE changed_setting FROM PUBLIC")

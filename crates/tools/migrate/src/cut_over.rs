@@ -156,6 +156,7 @@ impl<'a> CutOver<'a> {
         let migration = &self.attempt.migration;
         // A refusal for any of these reasons does not disturb the application.
         migration.get_status()?.check_slot()?;
+        migration.check_no_overriding_roles()?;
         self.check_definitions(record)?;
         self.attempt.configure_subscription()?;
         migration.wait_for_replication()?;

@@ -28,7 +28,7 @@ impl Migration {
             SELECT setrole, option_name, option_value
             FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase, pg_options_to_table(setconfig)
             WHERE datname = current_database() AND NOT starts_with(option_name, '{MARKER_PREFIX}')
-                AND (setrole, option_name) <> (0, '{READ_ONLY_SETTING}') ORDER BY 1, 2;
+                AND option_name <> '{READ_ONLY_SETTING}' ORDER BY 1, 2;
             SELECT oid, relnamespace, relname FROM pg_class
             WHERE relkind = 'r' AND pg_relation_is_publishable(oid) ORDER BY 1"
         ))?;

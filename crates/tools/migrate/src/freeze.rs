@@ -20,6 +20,14 @@ const SELECT_SETTINGS: &str = "
     FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase, pg_options_to_table(setconfig)
     WHERE datname = current_database() AND setrole = 0";
 
+/// A role's default overrides the database's, and its default for the database overrides both.
+const SELECT_OVERRIDING_ROLES: &str = "
+    SELECT format('ALTER ROLE %s IN DATABASE %I SET default_transaction_read_only = on;', setrole::regrole, current_database())
+    FROM pg_db_role_setting JOIN pg_roles ON oid = setrole, pg_options_to_table(setconfig)
+    WHERE option_name = 'default_transaction_read_only' AND rolcanlogin
+        AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    GROUP BY setrole HAVING NOT (array_agg(option_value ORDER BY setdatabase DESC))[1]::bool";
+
 #[derive(Clone, Deserialize, Serialize)]
 struct Marker {
     /// The database's own value of [`READ_ONLY_SETTING`], before the first marker.
@@ -80,6 +88,17 @@ pub(crate) fn build_read_only_statement(database_name: &str, read_only: Option<b
 }
 
 impl Migration {
+    /// Such a role's clients would continue to write to the moved source.
+    pub(crate) fn check_no_overriding_roles(&self) -> anyhow::Result<()> {
+        let statements = self.source.query_strings(SELECT_OVERRIDING_ROLES)?;
+        anyhow::ensure!(
+            statements.is_empty(),
+            "a role's setting would keep the source writable; run this there first: {}",
+            statements.join(" ")
+        );
+        Ok(())
+    }
+
     pub(crate) fn read_source_state(&self) -> anyhow::Result<SourceState> {
         SourceState::parse(self.source.query_value(SELECT_SETTINGS)?)
     }
