@@ -13,7 +13,7 @@
 
 **Fix.** The writer rolls back every prepared transaction first, so a branch has exactly the commits of its position. After the script, it fails on an open
 or prepared transaction, deletes the statistics, and analyzes each table. `ANALYZE` alone would keep the statistics of a table that the script has emptied.
-`branch create` refuses a position at which the parent's script is pending.
+`branch create` and `snapshot create` refuse a position at which the script is pending.
 
 **Cost.** A branch with a script opens only after `ANALYZE` of all tables, which reads up to 30,000 pages of each. A prepared transaction cannot be committed on a branch.
 A branch must have started once before it can have branches.

@@ -115,6 +115,8 @@ def test_branch_of_a_position_before_the_end_of_the_script_is_refused(cluster, b
         arguments = [f"--config={parent_path}", f"--branch-config={config_path}", f"--to-lsn={lsn}"]
         with pytest.raises(RuntimeError, match="had not finished its initial script"):
             run_program("lakeshared", "branch", "create", "nested", *arguments)
+        with pytest.raises(RuntimeError, match="had not finished its initial script"):
+            run_program("lakeshared", "snapshot", "create", "early", *arguments[::2])
         assert run_program("lakeshared", "branch", "list", f"--config={parent_path}") == ""
 
 

@@ -21,6 +21,9 @@ use crate::{FileRef, LakeError, Manifest, Snapshot, read_held_names, read_snapsh
 
 /// A restore that has just selected the newest backup gets the time to write its pin.
 const KEPT_NEWEST_COUNT: usize = 2;
+/// This many of the oldest incomplete backups stay, because they have the most uploads, and as many of
+/// the newest ones, which can still run.
+const KEPT_INCOMPLETE_COUNT: usize = 8;
 const SECONDS_PER_DAY: u64 = 86_400;
 /// Each backup of a process reads about this much of the files that the process has verified before.
 const REVERIFIED_BYTES: u64 = 256 << 20;
@@ -275,6 +278,11 @@ pub fn delete_old_backups(
     let min_kept_lsn = newest_snapshots
         .nth(KEPT_NEWEST_COUNT - 1)
         .map(|item| item.lsn);
+    let incomplete_backups = snapshots.iter().filter(|(_, item)| !item.is_complete);
+    let incomplete_names = Vec::from_iter(incomplete_backups.map(|(name, _)| name));
+    let surplus_range =
+        KEPT_INCOMPLETE_COUNT..incomplete_names.len().saturating_sub(KEPT_INCOMPLETE_COUNT);
+    let surplus_names = incomplete_names.get(surplus_range).unwrap_or_default();
     let mut kept_days = HashSet::new();
     for (name, snapshot) in &snapshots {
         let time = snapshot.last_commit_time;
@@ -287,7 +295,7 @@ pub fn delete_old_backups(
             || snapshot.is_readable(now)
                 && !has_elapsed(retention, time, now)
                 && kept_days.insert(day);
-        if !is_kept {
+        if !is_kept || surplus_names.contains(&name) {
             match snapshot.delete(destination, shard_map, name) {
                 // It has become complete, and the next cleanup decides again.
                 Err(LakeError::DuplicateSnapshot(_)) => {}

@@ -26,7 +26,7 @@ impl HistorySource {
     pub fn check_initial_script(&self) -> anyhow::Result<()> {
         ensure!(
             self.position.state.get_min_client_lsn() <= self.get_lsn(),
-            "the parent is a branch that had not finished its initial script at LSN {}; start it, or select a later position",
+            "the source is a branch that had not finished its initial script at LSN {}; start it, or select a later position",
             self.get_lsn()
         );
         Ok(())

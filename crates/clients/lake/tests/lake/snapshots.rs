@@ -2,7 +2,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use lakeshared_lake::{LakeError, Manifest, Retention, Snapshot, copy_backup, seal_snapshots};
+use lakeshared_lake::{
+    LakeError, Manifest, Retention, Snapshot, copy_backup, delete_old_backups, read_snapshots,
+    seal_snapshots,
+};
 use lakeshared_types::{Lsn, ShardMap};
 
 use crate::fixture::*;
@@ -52,11 +55,41 @@ fn branch_and_deletion_of_its_parent_exclude_each_other() {
         |snapshot: &Snapshot| snapshot.create(&bucket, "branches/a", &[], || Ok(()));
     create_branch(&snapshot).unwrap();
     assert!(!seal_snapshots(&bucket).unwrap());
-    let completed = &lakeshared_lake::read_snapshots(&bucket).unwrap()["branches/a"];
+    let completed = &read_snapshots(&bucket).unwrap()["branches/a"];
     completed.delete(&bucket, SHARD_MAP, "branches/a").unwrap();
     assert!(seal_snapshots(&bucket).unwrap());
     let result = create_branch(&build_snapshot(100));
     assert!(matches!(result, Err(LakeError::SealedSnapshots)));
+}
+
+#[test]
+fn failing_backups_neither_accumulate_nor_repeat_their_uploads() {
+    let fixture = Fixture::new();
+    let (source, destination) = (&fixture.bucket, fixture.bucket.with_prefix("backup"));
+    let files = [1, 2].map(|byte| upload_chunk(&fixture.uploader, vec![byte]));
+    let run_backup = |lsn| {
+        let mut manifest = Manifest::new(SHARD, Lsn(lsn));
+        (manifest.state_chunks).extend(files.iter().map(|file| (file.name.clone(), file.clone())));
+        let (snapshot, verified_files) = (build_snapshot(lsn), &mut Default::default());
+        let result = copy_backup(
+            source,
+            &destination,
+            SHARD_MAP,
+            &snapshot,
+            vec![manifest],
+            verified_files,
+        );
+        delete_old_backups(&destination, SHARD_MAP, Duration::ZERO, SystemTime::now()).unwrap();
+        result
+    };
+    // Uploads begin in the order of the names.
+    let lost_file = files.iter().max_by_key(|file| &file.name).unwrap();
+    let content = lost_file.download_content(source).unwrap();
+    source.delete_object(&lost_file.name).unwrap();
+    assert!((100..130).all(|lsn| run_backup(lsn).is_err()));
+    assert_eq!(read_snapshots(&destination).unwrap().len(), 16);
+    source.put_object(&lost_file.name, content).unwrap();
+    assert_eq!(run_backup(130).unwrap().copied_file_count, 1);
 }
 
 #[test]

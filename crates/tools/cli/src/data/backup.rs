@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use humantime::format_rfc3339_micros;
 use lakeshared_bucket::{Bucket, BucketError, Record};
 use lakeshared_compute::AccessRulesRecord;
@@ -147,22 +147,22 @@ fn run_backup(
     let position = TargetOptions::default().open_source(config, work_directory)?;
     // The position belongs to the same cluster only if that still exists.
     load_source_topology(config)?;
-    let report = position.copy_backup(destination, verified_files)?;
-    for problem in &report.repaired_problems {
-        eprintln!("warning: the destination was damaged: {problem}");
+    let result = position.copy_backup(destination, verified_files);
+    if let Ok(report) = &result {
+        for problem in &report.repaired_problems {
+            eprintln!("warning: the destination was damaged: {problem}");
+        }
+        println!(
+            "Backed up LSN {}, with the commits up to {}. Copied {} files with {} bytes.",
+            position.get_lsn(),
+            format_rfc3339_micros(position.get_last_commit_time()),
+            report.copied_file_count,
+            report.copied_bytes
+        );
     }
-    println!(
-        "Backed up LSN {}, with the commits up to {}. Copied {} files with {} bytes.",
-        position.get_lsn(),
-        format_rfc3339_micros(position.get_last_commit_time()),
-        report.copied_file_count,
-        report.copied_bytes
-    );
-    delete_old_backups(
-        destination,
-        config.shard_map,
-        config.retention,
-        SystemTime::now(),
-    )
-    .map_err(|error| anyhow!(error).context("cannot delete old backups"))
+    // It also runs after a failure, so that incomplete backups do not accumulate.
+    let now = SystemTime::now();
+    let cleanup_result = delete_old_backups(destination, config.shard_map, config.retention, now);
+    result?;
+    cleanup_result.context("cannot delete old backups")
 }

@@ -94,6 +94,7 @@ pub(super) fn run_command(command: SnapshotCommand) -> anyhow::Result<()> {
             let (config, work_directory) = (config.load()?, work_directory.create()?);
             let bucket = connect_to_cluster_bucket(&config)?;
             let source = target.open_source(&config, work_directory.path())?;
+            source.check_initial_script()?;
             for (other_name, snapshot) in read_snapshots(&bucket)? {
                 if snapshot.has_expired(now) || other_name == name && !snapshot.is_complete {
                     snapshot.delete(&bucket, config.shard_map, &other_name)?;
