@@ -461,10 +461,10 @@ def test_read_beyond_the_end_of_an_index_cannot_commit_a_page_there(connection):
     connection.execute("CREATE TABLE names (name text); CREATE INDEX ON names USING spgist (name)")
     reload_sql = """TRUNCATE names;
         INSERT INTO names SELECT 'a' || md5(generate_series(1, {})::text);"""
-    for _ in range(100):
-        with suppress(psycopg.errors.IoError):
-            connection.execute(reload_sql.format(5000) + reload_sql.format(200))
-            break
+    connection.execute(reload_sql.format(20000) + "TRUNCATE names")
+    connection.execute("INSERT INTO names SELECT 'a' || md5(generate_series(1, 1000)::text)")
+    for _ in range(20):
+        connection.execute(reload_sql.format(5000) + reload_sql.format(200))
     connection.execute("DELETE FROM names")
     connection.execute("VACUUM (TRUNCATE off) names")
     connection.execute("INSERT INTO names SELECT NULL FROM generate_series(1, 200)")
