@@ -232,3 +232,8 @@ def test_transaction_keeps_its_lsn_beyond_retention(start_cluster):
         assert reader.execute(totals).fetchall() == [(30000, 0)]
         wait_for_writer("now() - '45 s'::interval > %s", start_time)
         assert reader.execute(totals).fetchall() == [(30000, 0)]
+
+
+def test_reader_refuses_a_physical_slot(reader):
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="on a reader"):
+        reader.execute("SELECT pg_create_physical_replication_slot('standby', true)")
