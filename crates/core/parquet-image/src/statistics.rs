@@ -107,6 +107,9 @@ fn compute_numeric_key(numeric: Numeric<'_>) -> i128 {
     for _ in -1..=numeric.weight {
         let digit = digits.next().unwrap_or(0).into();
         magnitude = magnitude.saturating_mul(BASE).saturating_add(digit);
+        if magnitude == i128::MAX {
+            break;
+        }
     }
     let key = magnitude.saturating_mul(2) | i128::from(digits.any(|digit| digit != 0));
     match numeric.sign {

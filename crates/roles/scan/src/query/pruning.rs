@@ -1,5 +1,7 @@
 //! Skips images and segments whose statistics contradict a scan's predicates, without reading them.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use lakeshared_columnar::Bounds;
 use lakeshared_lake::{ImageEntry, WordBounds};
 use lakeshared_parquet_image::{ImageSummary, KeyKind, KeyRange};
@@ -11,9 +13,16 @@ use super::time_conversions::{compute_time_bounds, is_converted_column};
 use crate::image::get_address_bounds;
 use crate::table::{RowFilter, SealedRows};
 
+/// Pruning holds the shard's lock, which ingest needs. So a filter prunes nothing more once it has
+/// evaluated predicates of this total size, which takes about a tenth of a second.
+const MAX_EVALUATED_BYTES: usize = 1 << 27;
+
 pub struct SegmentFilter<'a> {
     columns: &'a [ScanColumn],
     predicates: &'a [Expression],
+    /// The encoded size of `predicates`.
+    predicate_bytes: usize,
+    evaluated_bytes: AtomicUsize,
 }
 
 impl<'a> SegmentFilter<'a> {
@@ -27,6 +36,9 @@ impl<'a> SegmentFilter<'a> {
         SegmentFilter {
             columns,
             predicates: &predicates[..count],
+            predicate_bytes: postcard::experimental::serialized_size(&predicates[..count])
+                .expect("an expression has an encoding"),
+            evaluated_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -35,6 +47,11 @@ impl<'a> SegmentFilter<'a> {
         &self,
         describe_column: impl Fn(&ScanColumn, Option<KeyKind>) -> Option<Operand>,
     ) -> bool {
+        if (self.evaluated_bytes).fetch_add(self.predicate_bytes, Ordering::Relaxed)
+            > MAX_EVALUATED_BYTES
+        {
+            return true;
+        }
         let describe_time_column = |index: usize| {
             let column = self.columns.get(index)?;
             let kind = is_ordered_by_word(column.data_type).then_some(KeyKind::Word)?;
@@ -307,6 +324,17 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_long_predicate_is_evaluated_for_a_bounded_number_of_segments() {
+        let false_constant = Expression::from_word(DataType::Bool, 0);
+        let predicates = [Expression::Or(vec![false_constant; 100_000])];
+        let filter = SegmentFilter::new(&[], &predicates);
+        let pruned_count = (0..10_000)
+            .filter(|_| !filter.may_match(|_, _| None))
+            .count();
+        assert!((1..1000).contains(&pruned_count), "{pruned_count}");
     }
 
     #[test]

@@ -45,7 +45,7 @@ pub struct Catalog {
     idle_floor: Lsn,
     /// The views, each by the only LSN at which it is read.
     pub views: BTreeMap<(RelationId, Lsn), Table>,
-    /// The tables in which each XID has pending changes.
+    /// The tables in which each XID has pending changes, sorted.
     written_tables: HashMap<Xid, SmallVec<[RelationId; 2]>>,
 }
 
@@ -175,8 +175,8 @@ impl Catalog {
 
     fn record_write(&mut self, xid: Xid, relation: RelationId) {
         let relations = self.written_tables.entry(xid).or_default();
-        if !relations.contains(&relation) {
-            relations.push(relation);
+        if let Err(index) = relations.binary_search(&relation) {
+            relations.insert(index, relation);
         }
     }
 
@@ -188,15 +188,11 @@ impl Catalog {
                     && end.dropped_relations.is_empty()
                     && !self.written_tables.contains_key(&end.xid) => {}
             Event::Commit(end) => {
-                for relation in self.take_written_tables(end.list_xids()) {
-                    if let Some(table) = self.get_table(relation) {
-                        table.commit(end.list_xids(), lsn);
-                    }
-                }
+                self.end_transactions(end.list_xids(), Some(lsn));
                 self.drop_relations(end);
             }
             Event::Abort(end) => {
-                self.abort_transactions(&SmallVec::<[Xid; 4]>::from_iter(end.list_xids()));
+                self.end_transactions(end.list_xids(), None);
                 self.drop_relations(end);
             }
             Event::CreateFork(fork) if fork.fork == Fork::Main => {
@@ -279,10 +275,17 @@ impl Catalog {
         relations
     }
 
-    fn abort_transactions(&mut self, xids: &[Xid]) {
+    /// Without a `commit_lsn`, the transactions abort.
+    fn end_transactions(&mut self, xids: impl Iterator<Item = Xid>, commit_lsn: Option<Lsn>) {
+        let mut xids = SmallVec::<[Xid; 4]>::from_iter(xids);
+        xids.sort_unstable_by_key(|xid| xid.0);
         for relation in self.take_written_tables(xids.iter().copied()) {
             if let Some(table) = self.get_table(relation) {
-                table.abort(xids.iter().copied());
+                let table_xids = table.select_pending_xids(&xids).into_iter();
+                match commit_lsn {
+                    Some(lsn) => table.commit(table_xids, lsn),
+                    None => table.abort(table_xids),
+                }
             }
         }
     }
@@ -294,6 +297,6 @@ impl Catalog {
             .written_tables
             .keys()
             .filter(|xid| xid.precedes(oldest_running_xid));
-        self.abort_transactions(&Vec::from_iter(xids.copied()));
+        self.end_transactions(Vec::from_iter(xids.copied()).into_iter(), None);
     }
 }

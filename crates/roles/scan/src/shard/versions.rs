@@ -22,6 +22,9 @@ const MAX_FLOOR_AGE: Duration = Duration::from_secs(45);
 const SHORT_FLOOR_AGE: Duration = Duration::from_secs(5);
 /// A view whose LSN is not announced stays for this long after its last scan.
 const VIEW_LIFETIME: Duration = Duration::from_secs(60);
+/// A shard freezes at most one view for this much table memory, because each takes several KiB that
+/// eviction does not count.
+const TABLE_BYTES_PER_VIEW: usize = 256 << 10;
 /// While storage cannot publish, the recent outcomes take at most this part of the table memory.
 const OUTCOME_MEMORY_DIVISOR: usize = 32;
 
@@ -73,6 +76,8 @@ impl ShardState {
         held_lsns.insert(self.oldest_snapshot_lsn);
         let min_floors = [MAX_FLOOR_AGE, SHORT_FLOOR_AGE].map(|age| self.lsn_samples.find_lsn(age));
         let mut views = Vec::new();
+        let max_view_count = (resources.store.get_limits().memory_bytes / TABLE_BYTES_PER_VIEW)
+            .saturating_sub(self.catalog.views.len());
         for (id, table) in self.catalog.list_tables() {
             let has_passed_snapshot = held_lsns.range(..table.get_floor()).next().is_some();
             let limits = [
@@ -91,7 +96,8 @@ impl ShardState {
                 low_floor
             };
             if table.get_floor() < floor && is_used_within(table, USE_LIFETIME) {
-                let passed_lsns = held_lsns.range(table.get_floor()..floor);
+                let passed_lsns =
+                    (held_lsns.range(table.get_floor()..floor)).take(max_view_count - views.len());
                 views.extend(passed_lsns.map(|&lsn| ((id, lsn), table.freeze_at(lsn))));
             }
             table.raise_floor(floor);

@@ -386,18 +386,21 @@ impl ColumnGroup {
         })
     }
 
-    pub(super) fn evict_column(&self, index: usize) {
+    /// Returns false if the column stays because its file cannot be written.
+    pub(super) fn evict_column(&self, index: usize) -> bool {
         let Some(column) = self.slots[index].lock().get_column() else {
-            return;
+            return true;
         };
         self.save_column(index, &column);
         let mut slot = self.slots[index].lock();
         let is_unused = Arc::strong_count(&column) == 2;
-        if is_unused && (slot.file.is_some() || self.has_source()) {
+        let has_copy = slot.file.is_some() || self.has_source();
+        if is_unused && has_copy {
             (slot.state, slot.charge) = (ColumnState::Absent, None);
             (slot.value_index, slot.lookup_count) = (None, 0);
             (self.resident_bytes).fetch_sub(slot.summary.byte_count, Ordering::Relaxed);
         }
+        has_copy
     }
 
     fn make_resident(&self, slot: &mut Slot, column: Arc<Column>) {

@@ -329,7 +329,10 @@ impl ColumnStore {
             else {
                 return false;
             };
-            group.evict_column(index);
+            // On a full disk, each new list of candidates starts with the same columns.
+            if !group.evict_column(index) {
+                return false;
+            }
         }
         true
     }
@@ -365,7 +368,7 @@ impl ColumnStore {
         while (self.is_over_memory_limit() || self.get_cached_bytes() > self.get_load_limit())
             && let Some((_, group, index)) = candidates.pop()
         {
-            group.upgrade().inspect(|group| group.evict_column(index));
+            group.upgrade().map(|group| group.evict_column(index));
         }
     }
 

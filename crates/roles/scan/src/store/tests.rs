@@ -149,6 +149,18 @@ fn only_columns_without_an_image_take_files() {
 }
 
 #[test]
+fn a_column_that_cannot_be_saved_ends_the_search_for_memory() {
+    let (store, directory) = open_store(0, usize::MAX);
+    std::fs::remove_dir_all(directory.path()).unwrap();
+    let _file = scopeguard::guard(directory.path(), |path| std::fs::remove_file(path).unwrap());
+    std::fs::write(directory.path(), "").unwrap();
+    let group = create_private_group(&store);
+    assert!(!store.make_room(1, None));
+    assert_eq!(store.candidates.lock().columns.len(), COLUMN_COUNT - 1);
+    assert_eq!(list_resident_columns(&group).len(), COLUMN_COUNT);
+}
+
+#[test]
 fn a_corrupt_file_is_reported_as_lost() {
     let (store, directory) = open_store(0, usize::MAX);
     let group = create_private_group(&store);

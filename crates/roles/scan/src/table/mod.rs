@@ -148,6 +148,16 @@ impl Table {
         self.pending.keys().copied()
     }
 
+    /// Returns a part of `sorted_xids` that includes all with pending changes, in the time of the shorter list.
+    pub fn select_pending_xids(&self, sorted_xids: &[Xid]) -> SmallVec<[Xid; 4]> {
+        let is_listed =
+            |xid: &Xid| (sorted_xids.binary_search_by_key(&xid.0, |other| other.0)).is_ok();
+        match self.pending.capacity() < sorted_xids.len() {
+            true => self.list_pending_xids().filter(is_listed).collect(),
+            false => SmallVec::from_slice(sorted_xids),
+        }
+    }
+
     pub fn is_awaiting_image(&self, directory: &StripeDirectory) -> bool {
         directory.manifest.covered_lsn < self.min_covered_lsn
             || (directory.has_required_images && self.get_files(directory).is_awaiting_image())
@@ -310,8 +320,10 @@ impl Table {
             if let Some(segment) = self.get_segment(segment_id) {
                 segment.visibility.set_rows(rows, false, lsn);
             }
+        }
+        if rows.list_words().next().is_some() {
             for changes in self.pending.values_mut() {
-                changes.inserts.remove_word(segment_id, rows);
+                changes.inserts.remove_set(rows);
             }
         }
     }

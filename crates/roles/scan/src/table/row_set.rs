@@ -73,9 +73,12 @@ impl RowSet {
         self.last_word.1 |= 1 << (row_id.0 % 64);
     }
 
-    pub fn remove_word(&mut self, segment: SegmentId, rows: RowWord) {
-        let key = segment.0 * WORDS_PER_SEGMENT + u64::from(rows.index);
-        self.remove_masks(key..key + 1, |_| rows.mask);
+    /// Takes time in proportion to this set, not to `other`.
+    pub fn remove_set(&mut self, other: &RowSet) {
+        self.remove_masks(0..u64::MAX, |key| {
+            let (last_key, last_mask) = other.last_word;
+            other.words.get(&key).unwrap_or(&0) | if key == last_key { last_mask } else { 0 }
+        });
     }
 
     pub fn remove_rows(&mut self, segment: SegmentId, rows: &Bitmap) {
