@@ -232,3 +232,13 @@ def test_descriptor_upgrade_leaves_the_last_worker_slot_to_a_subscription(stoppe
             )
             publisher.execute("INSERT INTO events VALUES (1)")
         assert wait_until(lambda: cluster.query("TABLE events"), "the row is replicated") == [(1,)]
+
+
+@pytest.mark.parametrize("stopped_cluster", ARCHIVE_PATHS[:1], indirect=True)
+def test_first_publication_reloads_the_settings(opened_cluster):
+    config_path = opened_cluster.directory / "changed.toml"
+    section = "[writer.postgres]\n"
+    text = opened_cluster.config_path.read_text()
+    config_path.write_text(text.replace(section, f'{section}work_mem = "77MB"\n'))
+    run_program("lakeshared", "publish-config", f"--config={config_path}")
+    wait_until(lambda: opened_cluster.query("SHOW work_mem") == [("77MB",)], "work_mem is reloaded")

@@ -1,6 +1,7 @@
 """A standby keeps the writer's cached regions current on its own disk, and takes over with them."""
 
 import json
+import time
 
 from harness.cluster import run_program, wait_until
 from harness.ledger import QUERIES, load_ledger, run_write_mix
@@ -76,3 +77,30 @@ def test_new_writer_reads_current_pages_from_its_disk(start_cluster):
 def get_statistics(connection):
     [(text,)] = connection.execute("SHOW lakeshared.disk_cache_statistics")
     return json.loads(text)
+
+
+def test_standby_drops_its_cache_once_the_writer_has_none(start_cluster):
+    options = ["--standby-writers=1", "--set=shared_buffers=2MB"]
+    cluster = start_cluster(*options, "--set=lakeshared.disk_cache_size=256MB")
+
+    def count_caches():
+        directories = [node.data_directory / "pgdata/disk_cache" for node in writers]
+        return sum(any(directory.glob("*")) for directory in directories)
+
+    def read_and_count_caches():
+        cluster.query(SUM_NOTES_SQL)
+        return count_caches()
+
+    writers = cluster.list_nodes("writer")
+    cluster.query(f"""
+        CREATE TABLE notes (id int PRIMARY KEY, version int, padding text);
+        INSERT INTO notes SELECT generate_series(0, {NOTE_COUNT}), 1, repeat('x', 300)
+    """)
+    wait_until(lambda: read_and_count_caches() == 2, "the standby has a cache")
+    cluster.stop()
+    restart_time = time.time()
+    cluster.start("--set=lakeshared.disk_cache_size=0")
+    # A standby starts its cache from this list, which the writer must replace.
+    [list_path] = cluster.directory.glob("**/hints/writer-disk-cache")
+    wait_until(lambda: list_path.stat().st_mtime > restart_time, "the list is replaced")
+    wait_until(lambda: count_caches() == 0, "no node has a cache")

@@ -16,5 +16,5 @@ mod tests;
 pub use capacity::adjust_capacity;
 pub use files::{CacheFiles, CacheSize, Counters, DIRECTORY_NAME};
 pub use index::{Region, compute_slot_index, split_into_extents};
-pub use region_list::publish_region_lists;
+pub use region_list::{clear_region_list, publish_region_lists};
 pub use standby::StandbyCache;

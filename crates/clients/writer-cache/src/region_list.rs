@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use lakeshared_bucket::Bucket;
+use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
 use lakeshared_pgstate::BufferList;
 
@@ -45,6 +45,26 @@ impl RegionList {
             size_setting: i32::from_le_bytes(*size_setting),
             regions,
         })
+    }
+}
+
+/// Replaces the list of an earlier writer, if there is one, by that of a writer without a cache.
+pub fn clear_region_list(config: &ClusterConfig) {
+    let (size_setting, regions) = (0, Vec::new());
+    let object = RegionList {
+        size_setting,
+        regions,
+    }
+    .encode_object();
+    let replace_object = || {
+        let bucket = Bucket::connect(&config.object_store)?;
+        match bucket.get_object(OBJECT_NAME)? == object {
+            true => Ok(()),
+            false => bucket.put_object(OBJECT_NAME, object.clone().into()),
+        }
+    };
+    while let Err(BucketError::Unavailable { .. }) = replace_object() {
+        std::thread::sleep(PUBLICATION_INTERVAL);
     }
 }
 

@@ -120,7 +120,14 @@ fn follow_lists(config: &ClusterConfig, directory: PathBuf, owner: &Weak<Mutex<O
             Err(BucketError::NotFound { .. } | BucketError::Unavailable { .. }) => return Ok(()),
             result => RegionList::decode_object(&result?)?,
         };
-        if replica.is_none() {
+        if list.size_setting == 0 {
+            if let Some(replica) = replica.take() {
+                replica.is_stopped.store(true, SeqCst);
+                // It only deletes the files.
+                Replica::start(config, &directory, 0, owner)?;
+            }
+            return Ok(());
+        } else if replica.is_none() {
             replica = Replica::start(config, &directory, list.size_setting, owner)?;
         }
         replica

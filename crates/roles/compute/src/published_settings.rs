@@ -49,19 +49,21 @@ impl<'a> CurrentSettings<'a> {
     /// Returns whether `settings` has changed.
     pub(crate) fn apply_changes(&mut self, topology: &Topology) -> anyhow::Result<bool> {
         let new_values = self.merge_published_values(topology);
-        match self.changed_access_rules.try_iter().last() {
-            Some(rules) => self.access_rules = rules,
-            None if new_values.is_none() => return Ok(false),
-            None => {}
+        if let Some(values) = new_values {
+            self.settings = Settings::build(self.address, &values, self.access_rules.as_ref())?;
+            self.values = values;
+        } else if let Some(rules) = self.changed_access_rules.try_iter().last() {
+            // They wait for a call of their own, so that an invalid setting cannot discard them.
+            self.settings = Settings::build(self.address, &self.values, rules.as_ref())?;
+            self.access_rules = rules;
+        } else {
+            return Ok(false);
         }
-        let values = new_values.unwrap_or_else(|| self.values.clone());
-        self.settings = Settings::build(self.address, &values, self.access_rules.as_ref())?;
-        self.values = values;
         Ok(true)
     }
 
     /// Returns `None` if no value changes. Only the differences between two publications apply, so a node
-    /// keeps its own value of any other setting.
+    /// keeps its own value of any other setting. All values of the first publication apply.
     fn merge_published_values(&mut self, topology: &Topology) -> Option<Values> {
         if std::mem::replace(&mut self.sequence_number, topology.sequence_number)
             == topology.sequence_number
@@ -69,7 +71,7 @@ impl<'a> CurrentSettings<'a> {
             return None;
         }
         let new_values = read_published_values(topology)?;
-        let old_values = self.published_values.replace(new_values.clone())?;
+        let old_values = (self.published_values.replace(new_values.clone())).unwrap_or_default();
         let mut values = self.values.clone();
         values.retain(|name, _| old_values.get(name) == new_values.get(name));
         values.extend(

@@ -13,7 +13,7 @@ use lakeshared_config::ClusterConfig;
 use lakeshared_log_client::spawn_without_signals;
 use lakeshared_storage_client::{ReadPosition, StorageClient};
 use lakeshared_types::{BlockNumber, ForkId, Lsn};
-use lakeshared_writer_cache::{Region, adjust_capacity, publish_region_lists};
+use lakeshared_writer_cache::{Region, adjust_capacity, clear_region_list, publish_region_lists};
 
 use super::{DISK_CACHE, DiskCache};
 use crate::forks::find_cached_block_count;
@@ -74,7 +74,7 @@ pub fn start_filling(
     get_flush_lsn: fn() -> Lsn,
 ) -> io::Result<()> {
     let Some(cache) = DISK_CACHE.get() else {
-        return Ok(());
+        return spawn_without_signals("region-list", move || clear_region_list(config)).map(drop);
     };
     spawn_without_signals("cache-capacity", move || {
         adjust_capacity(&cache.files, || false)
