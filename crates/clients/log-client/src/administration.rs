@@ -16,6 +16,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A running writer connects to every member within this time.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A log with fewer members does not survive the loss of one.
+pub const MIN_REDUNDANT_MEMBER_COUNT: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum MembershipError {
@@ -23,6 +25,14 @@ pub enum MembershipError {
         "the new members must be one or more distinct log nodes of the configuration, or ones that have joined"
     )]
     InvalidMembers,
+    #[error(
+        "the log would shrink from {current_count} members to {new_count}, and would not survive the \
+         loss of one; name all new members, including those that stay"
+    )]
+    TooFewMembers {
+        current_count: usize,
+        new_count: usize,
+    },
     #[error("log node {name} must be running before it is added: {cause}")]
     Unreachable { name: String, cause: NetError },
     #[error("a majority of the new members must be running: no answer from {}", .0.join(", "))]
@@ -94,6 +104,19 @@ pub fn check_election(
 /// Returns the members of the log, including those that are being added or removed.
 pub fn list_members(config: &ClusterConfig) -> Result<Vec<LogNode>, BucketError> {
     Ok(LogRecord::read(&Bucket::connect(&config.object_store)?)?.list_members())
+}
+
+/// Fails if a change to `new_count` members would cost the log its redundancy.
+pub fn check_member_count(config: &ClusterConfig, new_count: usize) -> Result<(), MembershipError> {
+    let record = LogRecord::read(&Bucket::connect(&config.object_store)?)?;
+    let current_count = record.registry.membership.members.len();
+    match new_count < current_count.min(MIN_REDUNDANT_MEMBER_COUNT) {
+        true => Err(MembershipError::TooFewMembers {
+            current_count,
+            new_count,
+        }),
+        false => Ok(()),
+    }
 }
 
 /// Makes the log nodes named `member_names` the members of the log, while the writer runs. The call

@@ -28,8 +28,8 @@ mod streamer_link;
 mod subscription;
 
 pub use administration::{
-    MembershipError, begin_member_change, change_members, check_election, fetch_log_end_lsn,
-    fetch_node_status, list_members,
+    MIN_REDUNDANT_MEMBER_COUNT, MembershipError, begin_member_change, change_members,
+    check_election, check_member_count, fetch_log_end_lsn, fetch_node_status, list_members,
 };
 pub use applied_lsn::AppliedLsn;
 pub use background::spawn_without_signals;
@@ -44,7 +44,7 @@ pub use received_log::{
     announce_term, export_received_terms, import_received_terms, watch_writer_terms,
 };
 pub use record::{LogNode, LogRecord};
-pub use relay::{Heartbeat, Relay, RelayClient};
+pub use relay::{Heartbeat, Relay, RelayClient, fetch_heartbeats};
 pub use requester::LsnRequester;
 pub use shard_batch::ShardBatch;
 pub use streamer_link::LauncherHandler;

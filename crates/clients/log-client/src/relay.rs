@@ -43,6 +43,18 @@ impl RelayedValue for Heartbeat {
     const LIFETIME: Duration = Duration::from_secs(3);
 }
 
+/// Returns the heartbeats that `node` has received recently.
+pub fn fetch_heartbeats(
+    config: &ClusterConfig,
+    node: &LogNode,
+) -> Result<Vec<Heartbeat>, NetError> {
+    let mut connection = open_session(config, node, Heartbeat::PURPOSE, REPLY_TIMEOUT)?;
+    // No node has this name.
+    let node_name = String::new();
+    (connection.sender).send(&(rand::random::<u64>(), Heartbeat { node_name }))?;
+    connection.receiver.receive_within(REPLY_TIMEOUT)
+}
+
 /// The last value from each sender.
 struct RecentValues<K, V>(BTreeMap<K, (V, Instant)>);
 

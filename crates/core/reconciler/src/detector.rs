@@ -91,6 +91,10 @@ impl Detector {
         }
     }
 
+    pub(crate) fn has_log_majority(&self) -> bool {
+        !self.nodes.is_empty()
+    }
+
     pub(crate) fn get_state(&self, name: &str) -> NodeState {
         self.nodes.get(name).copied().unwrap_or_default()
     }

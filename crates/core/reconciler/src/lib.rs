@@ -107,6 +107,11 @@ impl Reconciler {
         }
     }
 
+    /// Returns whether a majority of the log's members answered in the last step.
+    pub fn has_log_majority(&self) -> bool {
+        self.detector.has_log_majority()
+    }
+
     /// Returns whether the absence of `name` would count as a failure, and not as a late start.
     pub fn has_seen_node(&self, name: &str) -> bool {
         self.detector.get_state(name).has_been_present

@@ -28,6 +28,7 @@ pub(crate) fn plan_log_members(
         .filter(|member| member.node.role == Role::Log)
         .map(|member| &member.node.name)
         .filter(|name| !target.contains(name) && detector.is_live(name))
+        .filter(|name| !observation.degraded_names.contains(*name))
         .filter(|name| get_present_time(name) >= MIN_PRESENT_TIME)
         .min_by_key(|name| (count_zone_members(name), Reverse(get_present_time(name))));
     let mut lost_names = target.iter().filter(|name| detector.is_lost(name));

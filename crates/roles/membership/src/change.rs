@@ -134,7 +134,7 @@ impl Change<'_> {
         }
         ensure!(
             expected == *actual,
-            "another command changed the placement, or a storage node cancelled this change because it had stalled"
+            "another command changed the placement, or a storage node cancelled this change because it had stalled or a node had failed"
         );
         apply_record(self.config, &record);
         self.record = record;

@@ -89,15 +89,29 @@ impl LeaseRecord {
     pub fn hold_during<T>(
         self,
         bucket: &Bucket,
+        lease: ChangeLease,
+        operation: impl FnOnce() -> T,
+    ) -> T {
+        self.hold_unless_blocked(bucket, lease, || false, operation)
+    }
+
+    /// Like [`Self::hold_during`], but the lease is released while `is_blocked` returns true, so that a
+    /// storage node with a repair can take it. Until one does, `operation` continues.
+    pub fn hold_unless_blocked<T>(
+        self,
+        bucket: &Bucket,
         mut lease: ChangeLease,
+        is_blocked: impl Fn() -> bool + Send,
         operation: impl FnOnce() -> T,
     ) -> T {
         std::thread::scope(|scope| {
             let (_sender, receiver) = mpsc::channel::<()>();
             scope.spawn(move || {
-                while !lease.is_released {
-                    lease.is_released =
+                let mut has_ended = false;
+                while !has_ended {
+                    has_ended =
                         receiver.recv_timeout(POLL_INTERVAL) != Err(RecvTimeoutError::Timeout);
+                    lease.is_released = has_ended || is_blocked();
                     match self.store_if(bucket, lease, |stored| stored.holder_id == lease.holder_id)
                     {
                         Ok(true) => {}

@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use lakeshared_bucket::Bucket;
-use lakeshared_config::{ClusterConfig, ConfigError, NodeConfig, SHARDED_ROLES};
+use lakeshared_config::{ChangePhase, ClusterConfig, ConfigError, NodeConfig, SHARDED_ROLES};
 use lakeshared_log_client::list_members;
+use lakeshared_monitor::{Health, NodeReport, fetch_node_reports};
 use lakeshared_types::FORMAT_VERSION;
 
 use crate::change::Change;
 use crate::change_lease::PLACEMENT_LEASE;
 use crate::{ClusterRecord, load_topology};
+
+const MAX_CHANGE_ATTEMPT_COUNT: u32 = 4;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct ChangeTimeouts {
@@ -103,13 +106,14 @@ pub fn adopt_configured_nodes(config: &ClusterConfig) -> anyhow::Result<()> {
     })
 }
 
-/// Moves the shards to the nodes that `edit_nodes` leaves in the list of serving nodes.
-fn change_nodes(
+type NodeEditor<'a> = &'a dyn Fn(&mut Vec<NodeConfig>) -> anyhow::Result<()>;
+
+/// Returns the nodes that `edit_nodes` leaves in the list of serving nodes, with their current zones.
+fn list_target_nodes(
     config: &ClusterConfig,
-    timeouts: ChangeTimeouts,
-    edit_nodes: impl FnOnce(&mut Vec<NodeConfig>) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    let mut change = Change::open(config)?;
+    change: &Change<'_>,
+    edit_nodes: NodeEditor<'_>,
+) -> anyhow::Result<Vec<NodeConfig>> {
     let mut nodes = change.list_serving_nodes();
     edit_nodes(&mut nodes)?;
     for known in config.list_all_known_nodes() {
@@ -121,17 +125,42 @@ fn change_nodes(
         let has_role = nodes.iter().any(|node| node.role == role);
         ensure!(has_role, "the cluster needs at least one {role} node");
     }
+    Ok(nodes)
+}
+
+/// Moves the shards to the nodes of [`list_target_nodes`]. It succeeds only if they serve.
+fn change_nodes(
+    config: &ClusterConfig,
+    timeouts: ChangeTimeouts,
+    edit_nodes: impl Fn(&mut Vec<NodeConfig>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut change = Change::open(config)?;
+    let nodes = list_target_nodes(config, &change, &edit_nodes)?;
     if change.is_settled_on(&nodes) {
         return Ok(());
     }
-    let lease = PLACEMENT_LEASE.acquire(&change.bucket, timeouts.drain_timeout)?;
-    PLACEMENT_LEASE.hold_during(&change.bucket.clone(), lease, || {
-        change.drain_followers(timeouts.drain_timeout)?;
-        if !change.is_settled_on(&nodes) {
+    let bucket = change.bucket.clone();
+    let lease = PLACEMENT_LEASE.acquire(&bucket, timeouts.drain_timeout)?;
+    // The repair of a node that should stay takes precedence.
+    let has_failed_node = || {
+        let reports = fetch_node_reports(config, &nodes);
+        let is_failed = |report: &NodeReport| report.health == Health::Unavailable;
+        reports.iter().any(is_failed)
+    };
+    PLACEMENT_LEASE.hold_unless_blocked(&bucket, lease, has_failed_node, || {
+        // A step can instead adopt that of the change which held the lease before.
+        for _ in 0..MAX_CHANGE_ATTEMPT_COUNT {
+            change.drain_followers(timeouts.drain_timeout)?;
+            let nodes = list_target_nodes(config, &change, &edit_nodes)?;
+            if change.is_settled_on(&nodes) {
+                return Ok(());
+            }
             change.apply_step(|placement| placement.begin_change(&nodes, config))?;
+            if change.get_phase() == Some(ChangePhase::Loading) {
+                change.switch_after_loads(timeouts.load_timeout)?;
+            }
         }
-        change.switch_after_loads(timeouts.load_timeout)?;
-        change.drain_followers(timeouts.drain_timeout)
+        bail!("other changes of the placement intervened; repeat the command")
     })
 }
 

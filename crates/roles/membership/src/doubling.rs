@@ -78,10 +78,15 @@ pub(crate) fn resume_doubling(
     let Some(lease) = PLACEMENT_LEASE.acquire_unused(bucket, Some(timeouts.drain_timeout))? else {
         return Ok(());
     };
-    PLACEMENT_LEASE.hold_during(bucket, lease, || {
-        load_planned_nodes(config, &mut change, ShardPlan::Keep, &nodes)?;
-        change.drain_followers(timeouts.drain_timeout)
-    })
+    PLACEMENT_LEASE.hold_unless_blocked(
+        bucket,
+        lease,
+        || plan_cell.is_isolated(),
+        || {
+            load_planned_nodes(config, &mut change, ShardPlan::Keep, &nodes)?;
+            change.drain_followers(timeouts.drain_timeout)
+        },
+    )
 }
 
 fn get_newest_layout(config: &ClusterConfig, placement: &Placement) -> ShardLayout {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use lakeshared_bucket::{Bucket, BucketError, RetryPolicy};
@@ -29,14 +30,22 @@ const PLAN_LIFETIME: Duration = Duration::from_secs(3);
 
 type Task = fn(&ClusterConfig, &Bucket, &PlanCell) -> anyhow::Result<()>;
 
-/// The reconciler's last plan, the generation of the placement for which it was made, and its time.
 #[derive(Default)]
-pub(crate) struct PlanCell(Mutex<Option<(Plan, u64, Instant)>>);
+pub(crate) struct PlanCell {
+    /// The reconciler's last plan, the generation of the placement for which it was made, and its time.
+    plan: Mutex<Option<(Plan, u64, Instant)>>,
+    /// Set while the reconciler reaches no log majority, and so notices no failure of another node.
+    is_isolated: AtomicBool,
+}
 
 impl PlanCell {
+    pub(crate) fn is_isolated(&self) -> bool {
+        self.is_isolated.load(Ordering::Relaxed)
+    }
+
     /// Returns a plan without actions unless the last one is recent and was made for `generation`.
     pub(crate) fn get_plan(&self, generation: u64) -> Plan {
-        match &*self.0.lock() {
+        match &*self.plan.lock() {
             Some((plan, plan_generation, time))
                 if *plan_generation == generation && time.elapsed() < PLAN_LIFETIME =>
             {
@@ -165,7 +174,8 @@ impl Observer {
             heartbeats: &BTreeMap::from_iter(client.copy_peer_values().into_iter().map(list_names)),
         };
         let plan = self.reconciler.run_step(&observation, read_boot_clock());
-        *self.plan_cell.0.lock() = Some((
+        (self.plan_cell.is_isolated).store(!self.reconciler.has_log_majority(), Ordering::Relaxed);
+        *self.plan_cell.plan.lock() = Some((
             plan.clone(),
             topology.placement.get_generation(),
             Instant::now(),

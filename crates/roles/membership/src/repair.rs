@@ -35,7 +35,7 @@ pub(crate) fn run_due_change(
         plan_cell.get_plan(placement.get_generation()).shards,
         ShardPlan::Move { .. }
     );
-    if !has_plan && placement.get_change_phase().is_none() {
+    if !has_plan && placement.get_change_phase().is_none() || plan_cell.is_isolated() {
         return Ok(());
     }
     // A command that fails releases the lease, and leaves its change for its repetition.
@@ -45,24 +45,29 @@ pub(crate) fn run_due_change(
     else {
         return Ok(());
     };
-    PLACEMENT_LEASE.hold_during(bucket, lease, || {
-        let mut change = Change::open(config)?;
-        change.plan_cell = Some(plan_cell);
-        if let Some(phase) = change.get_phase() {
-            tracing::info!(?phase, "resuming an interrupted change of the placement");
-        }
-        match (change.get_phase(), change.get_plan().shards) {
-            (Some(ChangePhase::Draining), _) => {}
-            (_, ref plan @ ShardPlan::Move { ref nodes, reason }) => {
-                let names = Vec::from_iter(nodes.iter().map(|node| &node.name));
-                tracing::warn!(?names, ?reason, "moving the shards");
-                load_planned_nodes(config, &mut change, plan.clone(), nodes)?;
+    PLACEMENT_LEASE.hold_unless_blocked(
+        bucket,
+        lease,
+        || plan_cell.is_isolated(),
+        || {
+            let mut change = Change::open(config)?;
+            change.plan_cell = Some(plan_cell);
+            if let Some(phase) = change.get_phase() {
+                tracing::info!(?phase, "resuming an interrupted change of the placement");
             }
-            (Some(ChangePhase::Loading), _) => change.apply_step(Placement::finish_change)?,
-            (None, _) => {}
-        }
-        change.drain_followers(lease.drain_timeout)
-    })
+            match (change.get_phase(), change.get_plan().shards) {
+                (Some(ChangePhase::Draining), _) => {}
+                (_, ref plan @ ShardPlan::Move { ref nodes, reason }) => {
+                    let names = Vec::from_iter(nodes.iter().map(|node| &node.name));
+                    tracing::warn!(?names, ?reason, "moving the shards");
+                    load_planned_nodes(config, &mut change, plan.clone(), nodes)?;
+                }
+                (Some(ChangePhase::Loading), _) => change.apply_step(Placement::finish_change)?,
+                (None, _) => {}
+            }
+            change.drain_followers(lease.drain_timeout)
+        },
+    )
 }
 
 /// Switches to `nodes` once they have loaded their shards. After a failure, it cancels the change.

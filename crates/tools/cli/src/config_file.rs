@@ -88,6 +88,8 @@ fn remove_defaults(config: &ClusterConfig) -> anyhow::Result<toml::Table> {
     Ok(document)
 }
 
+pub const KMS_KEY_NAME: &str = "kms_key_id";
+
 /// Returns the settings of `config` that a joining node adopts.
 pub fn build_shared_settings(config: &ClusterConfig) -> anyhow::Result<SharedSettings> {
     let mut config = config.clone();
@@ -105,6 +107,17 @@ pub fn build_shared_settings(config: &ClusterConfig) -> anyhow::Result<SharedSet
         ]
         .contains(&key)
     });
+    // A joining node has its own endpoint and credentials, but every upload needs the key.
+    if !config.object_store.kms_key_id.is_empty() {
+        let key = (
+            KMS_KEY_NAME.to_owned(),
+            config.object_store.kms_key_id.into(),
+        );
+        document.insert(
+            "object_store".to_owned(),
+            toml::Table::from_iter([key]).into(),
+        );
+    }
     Ok(SharedSettings::new(
         toml::to_string(&document)?,
         &config.cluster_secret,

@@ -8,7 +8,7 @@ use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, NodeConfig, Role, SHARDED_ROLES, Secret, split_address};
 use lakeshared_membership::{ClusterRecord, retry_while_unavailable, use_bucket};
 
-use crate::config_file::{apply_overrides, parse_assignment};
+use crate::config_file::{KMS_KEY_NAME, apply_overrides, parse_assignment};
 use crate::init::build_node;
 use crate::node::{ProcessOptions, run_configured_node};
 use crate::store_options::{CREDENTIAL_VARIABLES, StoreOptions};
@@ -112,7 +112,7 @@ impl JoinArguments {
             path.display()
         );
         local.nodes.push(node.clone());
-        let local = apply_overrides(local, &self.config_overrides)?;
+        let mut local = apply_overrides(local, &self.config_overrides)?;
         let record = use_bucket(&local, |bucket| {
             retry_while_unavailable(|| ClusterRecord::find(bucket))?
                 .context("it holds no cluster; check --prefix")
@@ -122,6 +122,9 @@ impl JoinArguments {
             "the cluster has no settings for joining nodes; run `lakeshared publish-config`",
         )?;
         let mut document: toml::Table = settings.verify_text(&local)?.parse()?;
+        let kms_key =
+            (document.get("object_store")).and_then(|store| store.get(KMS_KEY_NAME)?.as_str());
+        local.object_store.kms_key_id = kms_key.unwrap_or_default().to_owned();
         let mut local_document = toml::Table::try_from(&local)?;
         local_document.retain(|key, _| {
             [

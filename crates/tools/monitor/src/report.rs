@@ -172,7 +172,18 @@ pub fn fetch_node_reports(config: &ClusterConfig, nodes: &[NodeConfig]) -> Vec<N
         _ => None,
     };
     let committed_lsn = states.iter().filter_map(get_commit_lsn).max();
-    (nodes.iter().zip(states))
-        .map(|(node, state)| NodeReport::new(node, state, committed_lsn))
-        .collect()
+    let has_writer =
+        (states.iter()).any(|state| matches!(state, NodeState::Log(log) if log.has_writer));
+    let build_report = |(node, state)| {
+        let mut report = NodeReport::new(node, state, committed_lsn);
+        if has_writer
+            && report.health == Health::Healthy
+            && matches!(&report.state, NodeState::Log(log) if !log.has_writer)
+        {
+            report.health = Health::Degraded;
+            report.problem = Some("the writer does not reach the node".to_owned());
+        }
+        report
+    };
+    nodes.iter().zip(states).map(build_report).collect()
 }

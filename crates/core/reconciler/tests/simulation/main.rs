@@ -198,3 +198,14 @@ fn node_is_replaced_if_it_alone_stays_degraded() {
         }
     }
 }
+
+#[test]
+fn degraded_spare_replaces_no_member() {
+    for [degraded_name, healthy_name] in [["log4", "log5"], ["log5", "log4"]] {
+        let mut world = World::new(0, [5, 3, 3]);
+        world.degraded_names.insert(degraded_name.to_owned());
+        world.stopped_names.insert("log1".to_owned());
+        world.run_seconds(100);
+        assert!(world.log_members.contains(&healthy_name.to_owned()));
+    }
+}

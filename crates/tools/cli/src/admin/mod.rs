@@ -219,6 +219,7 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
             let names: Vec<&str> = names.iter().map(String::as_str).collect();
             let config = config.load()?;
             load_topology(&config)?;
+            lakeshared_log_client::check_member_count(&config, names.len())?;
             Ok(lakeshared_log_client::change_members(
                 &config, &names, timeout,
             )?)
