@@ -152,16 +152,30 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A cursor read current rows with the privileges of an earlier LSN](bug-as-of-cursor-privileges.md)
 - [Open: a role change fails an as_of cursor on a truncated table](bug-as-of-cursor-role-change.md)
 - [A change of as_of with an open cursor ended the session](bug-as-of-ends-session.md)
+- [`as_of` in a connection string read a time that was hours off](bug-as-of-initial-time-zone.md)
+- [A reader showed part of a later transaction under `as_of`](bug-as-of-prefetched-pages.md)
 - [A delayed transaction blocked point reads](bug-backpressure-blocks-reads.md)
 - [Any role could fill the log disks](bug-backpressure-bypass.md)
+- [Backups inherited a damaged file](bug-backup-damaged-destination.md)
+- [A backup passed as its cluster, and another cluster as a backup's source](bug-backup-identity.md)
+- [A cleanup deleted files of a complete backup](bug-backup-reused-names.md)
+- [A continuous backup failed for good after a rotation of the secret](bug-backup-secret-rotation.md)
 - [Row locks grew the base backup until no writer could start](bug-base-backup-size.md)
 - [A reader kept a base backup that an election had discarded](bug-base-backup-terms.md)
+- [A blocked holder of the placement's lease stopped all repairs](bug-blocked-placement-lease.md)
 - [A failover from a blocked streamer takes over a minute](bug-blocked-streamer-failover.md)
 - [A bound write ran its old plan on newer rows](bug-bound-portal-plan.md)
+- [What was left of a deleted branch destroyed the next one of its name](bug-branch-name-reuse.md)
+- [A masked branch showed the parent's values](bug-branch-unmasked-rows.md)
 - [A copied database's BRIN index omitted rows](bug-brin-database-copy.md)
+- [The aggregate cache gave hidden rows to a role's expressions](bug-cache-hidden-rows.md)
+- [A cached state outlived the definition of another column](bug-cache-other-columns.md)
+- [The aggregate cache's work had no bound](bug-cache-without-budget.md)
 - [A cancelled `COMMIT` failed although it committed](bug-cancelled-commit.md)
 - [A catalog scan put pages of an old snapshot in a reader's buffers](bug-catalog-scan-buffers.md)
+- [A caught planning error replaced the caller's query](bug-caught-planning-error.md)
 - [Reads missed an acknowledged `pg_surgery` change](bug-change-without-xid.md)
+- [`status --check` passed without redundancy](bug-check-without-redundancy.md)
 - [Closing a cursor put pages of another LSN in a reader's buffers](bug-closed-cursor-buffers.md)
 - [`pg_column_size` of a `numeric` was three bytes too large](bug-column-size.md)
 - [Compressed keys were expanded outside all memory limits](bug-compressed-keys-memory.md)
@@ -172,6 +186,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Copies of one query chose different rows among ties](bug-copied-choice.md)
 - [Copies of a database shared Iceberg field IDs](bug-copied-database-field-ids.md)
 - [A copied sequence returned committed values again](bug-copied-sequence.md)
+- [Two references to a CTE broke ties differently](bug-cte-tie-plans.md)
 - [A log outage right after DDL blocked a reader's FETCH](bug-cursor-after-ddl-and-log-outage.md)
 - [A reader's open cursor returned wrong rows after DDL](bug-cursor-after-ddl.md)
 - [A cursor missed the dropped type of a sort or group key](bug-cursor-dropped-key-type.md)
@@ -180,6 +195,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Two more false `XX001` errors for a cursor's TOAST values](bug-cursor-missing-chunks.md)
 - [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
 - [A refused as_of made a cursor on pg_database unusable](bug-database-cursor-stuck.md)
+- [The date of the greatest `timestamptz` was out of range](bug-date-of-last-timestamp.md)
 - [A deferred cancellation did not end a page wait under a buffer lock](bug-deferred-cancellation-buffer-lock.md)
 - [A cancellation during a procedure's COMMIT was lost](bug-deferred-cancellation-lost.md)
 - [Open: two kinds of cleanup wait for something else](bug-deferred-cleanup.md)
@@ -194,12 +210,17 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Two readers with one name overwrote each other's pin](bug-duplicate-reader-pin.md)
 - [Two storage processes with one name fenced each other forever](bug-duplicate-storage-name.md)
 - [An election could end the log below a manifest](bug-election-below-manifest.md)
+- [A storage node could damage a cluster that was created in its emptied prefix](bug-emptied-prefix.md)
 - [Another reader imported the snapshot of an ended transaction](bug-ended-snapshot-import.md)
 - [Below a small LIMIT, the error probe can be missing or slow (open)](bug-error-probe-below-limit.md)
 - [A columnar plan can raise an error that pages do not, or omit one (partly open)](bug-errors-depend-on-plan.md)
+- [A subquery's whole row had escaped field names](bug-escaped-field-names.md)
+- [A scan looped while memory and disk were full](bug-eviction-on-full-disk.md)
 - [A correlated EXISTS below OR can send a request for each outer row (open)](bug-exists-request-per-row.md)
 - [A stop made a subscription skip a transaction](bug-exit-advances-origin.md)
+- [The masks of nested subqueries were exponential](bug-exponential-masks.md)
 - [A cancelled scan kept running](bug-expression-cancellation.md)
+- [A backup that kept failing filled its destination](bug-failed-backups-accumulate.md)
 - [Scan nodes kept the queries of a failed host](bug-failed-host-connections.md)
 - [A failed listing made garbage collection delete pinned and held files](bug-failed-listing.md)
 - [A failed `local up` kept its configuration or placement](bug-failed-local-up.md)
@@ -210,6 +231,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An outer join `ON false` tested every pair of rows](bug-false-join-condition.md)
 - [Two fault tests depended on the speed of their set-up](bug-fault-tests-setup-races.md)
 - [FETCH under as_of needed a writer after a role change](bug-fetch-needs-writer.md)
+- [The first `publish-config` after an upgrade reloaded nothing](bug-first-publication.md)
 - [Float aggregates that depended on the row order](bug-float-aggregates.md)
 - [`flush` missed a failover](bug-flush-during-failover.md)
 - [Placement changes accepted a storage node that could not write](bug-follower-cannot-write.md)
@@ -218,9 +240,12 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Running nodes served a discarded history](bug-forked-history.md)
 - [The planner hooks could read a freed path](bug-freed-path.md)
 - [A chain of full joins took exponential time](bug-full-join-chain.md)
+- [A spare with a full disk blocked the repair of the log](bug-full-spare.md)
 - [A restarted scan node could not start its function server](bug-function-server-restart.md)
+- [Each call of a SQL function leaked memory](bug-function-switch-memory.md)
 - [Garbage collection did not resume after a fault run](bug-gc-stall-after-faults.md)
 - [GiST index-only scans returned deleted rows](bug-gist-index-only-scan.md)
+- [A `CUBE` copied a local input for each grouping set](bug-grouping-set-copies.md)
 - [A function's FETCH used the enum labels of another LSN](bug-held-cursor-in-function.md)
 - [A current held cursor used the enum labels of `as_of`](bug-held-cursor-labels.md)
 - [A held cursor printed the object names of as_of](bug-held-cursor-object-names.md)
@@ -233,7 +258,10 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An Iceberg snapshot omitted rows that another extension supplies](bug-iceberg-extension-rows.md)
 - [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)
 - [Filters on Iceberg tables missed rows or failed](bug-iceberg-filters.md)
+- [The files of an Iceberg snapshot held rolled-back rows](bug-iceberg-hidden-rows.md)
 - [An expiry removed a snapshot younger than --min-age](bug-iceberg-min-age.md)
+- [A new Iceberg column read a partition's dropped column](bug-iceberg-partition-field.md)
+- [An Iceberg snapshot kept the padding of a column that became `bpchar`](bug-iceberg-retyped-bpchar.md)
 - [An older Iceberg snapshot became current](bug-iceberg-snapshot-order.md)
 - [An idle cluster kept replaced files](bug-idle-cluster-keeps-files.md)
 - [Idle connections without the secret stopped log nodes](bug-idle-connections.md)
@@ -245,11 +273,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Import guessed the source's configuration directory](bug-import-unknown-configuration.md)
 - [A dump of an imported cluster did not load into PostgreSQL](bug-imported-dump.md)
 - [An indexed `max` in a local input crashed the writer](bug-indexed-maximum-input.md)
+- [One transaction with many subtransactions stopped every scan node](bug-ingest-subtransactions.md)
 - [A failed read inside a B-tree split made a block unreadable, and restores failed](bug-interrupted-btree-split.md)
 - [`local up` deleted a cluster after an interruption](bug-interrupted-local-up.md)
 - [Nothing ended an interrupted change of the placement](bug-interrupted-placement-change.md)
 - [An invalid index of an unlogged table had no file after a restart](bug-invalid-unlogged-index.md)
+- [An error in the join search lost its SQLSTATE](bug-join-search-error.md)
 - [A join that outputs compressed values was slow](bug-join-split-slowdown.md)
+- [A joined node uploaded without the cluster's KMS key](bug-joined-node-kms-key.md)
 - [A large column default exhausted the memory of every storage node](bug-large-column-default.md)
 - [The lease expired with every node healthy](bug-large-record-lease.md)
 - [Two optimizations ignored a lateral aggregate's row for no input](bug-lateral-default-outputs.md)
@@ -257,6 +288,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
 - [`ALTER SYSTEM SET dynamic_library_path` disabled every writer](bug-library-path-disables-writers.md)
 - [A `dynamic_library_path` with `$libdir` could still disable every writer](bug-library-path-search-error.md)
+- [One failed page ended a long listing](bug-listing-retries.md)
 - [A join with a `FOR UPDATE` subquery crashed the writer](bug-locking-local-input.md)
 - [`set-log-members` accepted nodes that filled while they caught up](bug-log-members-without-space.md)
 - [A lost `access/rules` object removed all restrictions](bug-lost-access-rules.md)
@@ -264,16 +296,27 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A log node that was slow for 0.2 s missed the release of a long lease](bug-lost-lease-release.md)
 - [A restart waited for a lease that was lowered](bug-lowered-lease.md)
 - [A restarted scan node refused a new table](bug-manifest-before-descriptor.md)
+- [Rows that a query excludes still failed it](bug-mask-gaps.md)
+- [A mask turned a failed build key into NULL](bug-masked-build-key.md)
 - [A materialized CTE was evaluated twice, with different rows](bug-materialized-cte.md)
 - [Membership commands reported success without a working node](bug-membership-commands.md)
 - [A failed membership change could not be reverted](bug-membership-revert.md)
 - [A log disk with restored old segments served truncated WAL](bug-merged-log-disk.md)
+- [A cut-over succeeded without all of the source's data](bug-migrate-cut-over-losses.md)
+- [`migrate check` accepted databases that then failed](bug-migrate-obstacles.md)
+- [`migrate` ran users' code as the superuser, and changed values](bug-migrate-sessions.md)
+- [`migrate` hung, or could not be continued](bug-migrate-stuck.md)
+- [Commands made a moved source writable](bug-migrate-writable-source.md)
+- [`max` of a constant failed with a local input](bug-min-max-local-input.md)
 - [A `RANGE` frame with one offset beyond `int4` failed with "invalid plan"](bug-mixed-range-offsets.md)
+- [Comparisons of `timestamp` with `timestamptz` repeated or missed rows](bug-mixed-time-keys.md)
 - [A monitoring grant breaks a restore into stock PostgreSQL](bug-monitoring-grant-in-dump.md)
 - [`set-log-members` succeeded for a node that got no WAL](bug-moved-log-node.md)
 - [A reader saw uncommitted rows of a table that changed its tablespace](bug-moved-table-indexes.md)
 - [Nodes hold all multixacts in memory (open)](bug-multixact-memory.md)
 - [A local input inside another one crashed the writer](bug-nested-local-input.md)
+- [A new role used `PUBLIC` grants that ended before it existed](bug-new-role-public-grants.md)
+- [Plans on pages relied on a constraint that was newer than the snapshot](bug-newer-primary-key.md)
 - [A notification failed a saved `COMMIT`](bug-notification-error-after-commit.md)
 - [A snapshot of nearly 2^31 transactions restarts its reader (open)](bug-old-snapshot-restarts-reader.md)
 - [An omitted column lost its Iceberg field ID](bug-omitted-column-field-id.md)
@@ -301,14 +344,23 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [ROLLBACK PREPARED found its WAL segment removed](bug-prepared-wal-removed.md)
 - [The write probe accepted a follower that could not publish](bug-probe-stores-nothing.md)
 - [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
+- [Valid logins through a proxy failed](bug-proxy-logins.md)
+- [Nobody noticed the lost host of a proxy or a server](bug-proxy-lost-hosts.md)
+- [A moved session silently changed](bug-proxy-moved-state.md)
+- [The proxy lost track of pending requests](bug-proxy-reply-order.md)
+- [A new login got a connection that the server would have refused](bug-proxy-reused-login.md)
 - [State that reached a proxy's next client](bug-proxy-session-leaks.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
+- [A read-only query stalled ingest while it pruned](bug-pruning-stalls-ingest.md)
 - [A read beyond the end of an index returned zeros, and a corrupt index committed](bug-read-beyond-fork-end.md)
 - [A procedure's read-only COMMIT discarded its statement timeout](bug-read-only-commit-timeout.md)
 - [Ten more reads on a reader used the catalogs of the wrong LSN](bug-reader-catalog-positions.md)
 - [False corruption and conflict errors on readers](bug-reader-false-errors.md)
 - [A reader's page read under a buffer lock ignored cancellation](bug-reader-locked-page-read.md)
 - [Many replication origins kept readers from starting](bug-reader-origin-limit.md)
+- [A reader created physical slots](bug-reader-physical-slot.md)
+- [A recheck read parameters and CTEs that nothing had set](bug-recheck-state.md)
+- [A recheck over `UNION ALL` skipped rows](bug-rechecked-union.md)
 - [A text filter was refused after its first row](bug-refusal-after-first-row.md)
 - [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
 - [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
@@ -317,6 +369,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A refused `DROP TABLESPACE` left the tablespace unusable](bug-refused-drop-tablespace.md)
 - [The regression suite failed intermittently with small buffers](bug-regression-synchronized-scans.md)
 - [REINDEX CONCURRENTLY counted as a revocation on readers](bug-reindex-narrows-access.md)
+- [Scans assumed that a unique index holds in the snapshot](bug-reinserted-key.md)
 - [Backpressure ignored a reloaded max_wal_size](bug-reloaded-max-wal-size.md)
 - [`remove-nodes` kept only an owner that had lost the object store](bug-removal-before-takeover.md)
 - [`remove-nodes` removed the last storage node that reached the object store](bug-removal-without-store.md)
@@ -335,11 +388,16 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A restore took a refused connection for a stopped source](bug-restore-without-proof.md)
 - [A restore copied images with outdated columns](bug-restored-image-columns.md)
 - [A resumed drain waited for a stopped scan node](bug-resumed-drain-stopped-node.md)
+- [A resumed scan skipped rows in another order](bug-resumed-scan-order.md)
 - [The harness waited for a killed node's children until its timeout](bug-reused-pid-in-harness.md)
 - [Tests took a reused process ID for a running process](bug-reused-process-ids.md)
 - [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
 - [A view skipped the wait for storage at an LSN that FETCH had visited](bug-revisited-view-skips-storage-wait.md)
+- [A role kept a revoked `SUPERUSER` on a reader](bug-revoked-superuser-on-reader.md)
+- [A `ROLLUP` beside a primary key exceeded the stack](bug-rollup-dependent-column.md)
+- [An expression missed the NULL of a key without a column](bug-rollup-key-without-column.md)
 - [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
+- [A `TABLESAMPLE` read an unset parameter](bug-sample-parameter.md)
 - [A rollback to a savepoint advanced its replication origin](bug-savepoint-advances-origin.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
 - [A scan of a large column default exceeded the memory limits](bug-scan-of-large-default.md)
@@ -349,20 +407,28 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A reader reported index corruption in a dropped database](bug-session-in-dropped-database.md)
 - [A shard without a running follower stops trimming and garbage collection (open)](bug-shard-without-follower.md)
 - [The test of CPU shares failed under load](bug-share-test.md)
+- [`set-log-members log4` left one copy of the log](bug-single-log-member.md)
 - [Writes stayed refused after max_slot_wal_keep_size was lowered](bug-skipped-checkpoint-keeps-backpressure.md)
+- [`remove-nodes` succeeded without moving a shard](bug-skipped-placement-change.md)
 - [A log outage during the creation of a slot crashed the writer](bug-slot-creation-lock-queue.md)
 - [A slot filled the writer's disk](bug-slot-fills-writer-disk.md)
 - [Slow or lagging log nodes hung statements](bug-slow-log-hang.md)
 - [Many small uploads never finished over a slow link](bug-small-upload-livelock.md)
 - [A reader's snapshot had no pages after a log outage](bug-snapshot-before-log-outage.md)
+- [Garbage collection destroyed a snapshot that had a shard without files](bug-snapshot-empty-shard.md)
+- [A cached archive outlived its files](bug-snapshot-expired-archive.md)
 - [An Iceberg expiry left a gap in the snapshot log](bug-snapshot-log-gap.md)
+- [Idle snapshots made a scan node exceed its memory](bug-snapshot-views-memory.md)
 - [A join lost the order of a sorted local input](bug-sorted-local-input.md)
+- [Inserts into an SP-GiST index failed after a truncation in place](bug-spgist-page-hints.md)
 - [`GROUP BY` an expression also grouped by its columns](bug-split-groups.md)
 - [A SQL function on a reader kept its plan across DDL](bug-sql-function-plan.md)
+- [A query in a `STABLE` function never switched its plan](bug-stable-function-switch.md)
 - [A tablespace's location keeps its files after a restart (open)](bug-stale-tablespace-location.md)
 - [A client that did not read blocked a clean stop](bug-stalled-client-blocks-stop.md)
 - [An idle reader without the log stopped garbage collection](bug-stalled-reader-retention.md)
 - [A stalled start held the lease forever](bug-stalled-start-holds-lease.md)
+- [A standby kept a disk cache that had been disabled](bug-standby-disabled-cache.md)
 - [A starting writer without storage held the lease](bug-start-without-storage-holds-lease.md)
 - [A stop just after an election kept the lease](bug-stop-after-election.md)
 - [A stop during an election kept the lease](bug-stop-during-election.md)
@@ -370,12 +436,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`set-log-members` accepted members of which no majority ran](bug-stopped-target-majority.md)
 - [`DROP TABLE` asked storage after its commit record](bug-storage-request-after-commit.md)
 - [A refused deletion delayed publication, and a slow store kept nodes from starting](bug-store-failures-delay-nodes.md)
+- [An uncorrelated subquery could be evaluated twice](bug-subquery-copy-ties.md)
 - [Subscribers stayed on a log node that heard only the deposed writer](bug-subscribers-of-deposed-writer.md)
 - [A subscription skipped a transaction](bug-subscription-skips-transaction.md)
 - [A columnar scan leaked a subtransaction, and later statements were never committed](bug-subtransaction-in-scan.md)
 - [`summarize_wal` kept local WAL forever](bug-summarize-wal.md)
 - [A superuser's REPEATABLE READ query failed at the start of a log outage](bug-superuser-snapshot-in-log-outage.md)
 - [`pg_dumpall` lost tablespaces' locations](bug-tablespace-location.md)
+- [Two checks of a tablespace relied on relation files](bug-tablespace-without-files.md)
 - [After an upgrade, a copy of `template0` has the old `lakeshared.scans` (open)](bug-template0-extension-version.md)
 - [A reader could not drop a temporary table after its operator class](bug-temporary-index-operator-class.md)
 - [A temporary table delayed a stop during a storage outage](bug-temporary-table-blocks-stop.md)
@@ -388,9 +456,12 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A scan omitted the stripes that VACUUM truncated after its snapshot](bug-truncated-stripe-floor.md)
 - [Waits on the writer without a bound or cancellation](bug-unbounded-writer-waits.md)
 - [Plans and wide tables exhausted the nodes' memory](bug-unbudgeted-memory.md)
+- [Some messages ran user code on a reader without a statement's checks](bug-unchecked-reader-messages.md)
+- [The recipe for `DROP TABLE` restored a partitioned table empty](bug-undo-partitioned-table.md)
 - [A writer with a longer `log.lease` than the log nodes outlived its lease](bug-unequal-lease.md)
 - [Some objects were never deleted](bug-unfreed-objects.md)
 - [A join whose selective key is not hashed takes quadratic time (open)](bug-unhashed-join-key.md)
+- [Planning many subqueries took quadratic time](bug-union-planning-time.md)
 - [An unprepared query on a reader failed with `0A000` during DDL](bug-unnamed-statement-ddl.md)
 - [`lost+found` in a tablespace made a clean stop lose unlogged tables](bug-unreadable-tablespace-entry.md)
 - [Damaged log segments stayed unrepaired](bug-unscrubbed-segments.md)
@@ -408,6 +479,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`verify` discarded the problems that it had found](bug-verify-discarded-problems.md)
 - [`verify` reported a database that was dropped while it ran](bug-verify-dropped-database.md)
 - [`verify` reported a database that was dropped by force](bug-verify-forced-drop.md)
+- [`verify` passed unreadable snapshots and branches, and failed intact clusters](bug-verify-snapshots-and-branches.md)
 - [`verify` failed on an intact cluster](bug-verify-swapped-names.md)
 - [verify needed PL/pgSQL](bug-verify-without-plpgsql.md)
 - [A view's `ORDER BY` was dropped](bug-view-order.md)

@@ -15,7 +15,7 @@ LOAD_SCRIPT = """DO $$ BEGIN
     END LOOP;
     {last_statement};
 END $$"""
-PARTITION_COUNT = 1000
+PARTITION_COUNT = 4000
 
 
 @pytest.fixture(scope="module")
@@ -82,7 +82,7 @@ def test_truncation_after_many_subtransactions_costs_as_much_as_a_deletion(clust
             f"{command} staging",
             table="staging",
             value="id",
-            row_count=300_000,
+            row_count=900_000,
         )
 
     assert measure_load("TRUNCATE") < 3 * measure_load("DELETE FROM") + 5
@@ -91,6 +91,6 @@ def test_truncation_after_many_subtransactions_costs_as_much_as_a_deletion(clust
 def test_subtransactions_in_many_partitions_cost_as_much_as_in_one(cluster):
     def measure_load(partition_count):
         value = f"id % {partition_count}"
-        return measure_scan_cpu_seconds(cluster, table="days", value=value, row_count=1_000_000)
+        return measure_scan_cpu_seconds(cluster, table="days", value=value, row_count=1_500_000)
 
     assert measure_load(PARTITION_COUNT) < 3 * measure_load(1) + 5
