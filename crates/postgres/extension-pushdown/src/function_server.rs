@@ -1,9 +1,10 @@
 //! The SQL function through which a scan node has its private PostgreSQL evaluate a [`Program`].
 
-use std::ffi::CStr;
+use std::ffi::{CStr, c_char, c_int, c_long};
 use std::ptr;
 use std::time::{Duration, Instant};
 
+use lakeshared_pgformat::varlena::append_packed;
 use lakeshared_plan::{
     DatumColumn, FunctionRequest, FunctionResponse, Program, ProgramBody, ResultBatch,
 };
@@ -11,6 +12,8 @@ use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::{Datum, Oid};
 use pgrx::prelude::*;
 
+use crate::error_text::catch_error;
+use crate::executor::raise_error;
 use crate::executor::rows::{DecodedBatch, OutputLayout};
 use crate::node_builders::find_set_call;
 use crate::nodes::{Expr, read_c_string};
@@ -20,11 +23,29 @@ const TIME_SLICE: Duration = Duration::from_millis(2);
 const MAX_RESPONSE_BYTES: usize = 4 << 20;
 const MAX_RESULT_BYTES: usize = 32 << 20;
 const MAX_ROWS_PER_CLOCK_READ: usize = 64;
+pub const DATA_EXCEPTION_CLASS: &str = "22";
 
 unsafe extern "C-unwind" {
     // These have no error guard, whose `sigsetjmp` would cost more than many functions.
     fn MemoryContextReset(context: pg_sys::MemoryContext);
     fn pg_detoast_datum_packed(datum: *mut pg_sys::varlena) -> *mut pg_sys::varlena;
+    // The guard would change the text of these functions' errors.
+    fn ExecMakeFunctionResultSet(
+        state: *mut pg_sys::SetExprState,
+        context: *mut pg_sys::ExprContext,
+        argument_memory: pg_sys::MemoryContext,
+        is_null: *mut bool,
+        status: *mut pg_sys::ExprDoneCond::Type,
+    ) -> Datum;
+    fn SPI_execute_with_args(
+        query: *const c_char,
+        argument_count: c_int,
+        type_oids: *mut Oid,
+        values: *mut Datum,
+        null_flags: *const c_char,
+        is_read_only: bool,
+        max_row_count: c_long,
+    ) -> c_int;
 }
 
 #[unsafe(no_mangle)]
@@ -49,6 +70,7 @@ unsafe extern "C-unwind" fn lakeshared_evaluate_function(call: pg_sys::FunctionC
                     &request.program.type_oids,
                     request.arguments,
                     request.row_count,
+                    request.returns_errors,
                 ),
                 ProgramBody::Aggregate {
                     query,
@@ -162,13 +184,8 @@ unsafe fn collect_set(
         let (array, mut byte_count) = (pg_sys::initArrayResult(type_oid, memory, false), 0);
         while byte_count <= MAX_RESULT_BYTES {
             let (mut is_null, mut status) = (false, pg_sys::ExprDoneCond::ExprEndResult);
-            let value = pg_sys::ExecMakeFunctionResultSet(
-                state,
-                context,
-                memory,
-                &mut is_null,
-                &mut status,
-            );
+            let value =
+                ExecMakeFunctionResultSet(state, context, memory, &mut is_null, &mut status);
             if status == pg_sys::ExprDoneCond::ExprEndResult {
                 break;
             }
@@ -190,6 +207,7 @@ unsafe fn evaluate_expression(
     type_oids: &[u32],
     arguments: Vec<ResultBatch>,
     max_row_count: usize,
+    returns_errors: bool,
 ) -> (usize, DatumColumn) {
     let arguments: Vec<_> = arguments
         .into_iter()
@@ -203,7 +221,10 @@ unsafe fn evaluate_expression(
     unsafe {
         let node = pg_sys::stringToNode(tree.as_ptr());
         pg_sys::fix_opfuncids(node.cast());
-        let layout = get_layout(pg_sys::exprType(node.cast()));
+        let layout = get_layout(match returns_errors {
+            true => pg_sys::TEXTOID,
+            false => pg_sys::exprType(node.cast()),
+        });
         let context = pg_sys::CreateStandaloneExprContext();
         let set_state = find_set_call(Expr::new(node))
             .map(|call| pg_sys::ExecInitFunctionResultSet(call.as_ptr(), context, ptr::null_mut()));
@@ -214,11 +235,11 @@ unsafe fn evaluate_expression(
         let parameters = parameters.as_mut_ptr();
         (*context).ecxt_param_exec_vals = parameters;
         let row_memory = (*context).ecxt_per_tuple_memory;
-        let evaluate_rows = || {
-            while row_count < max_row_count && results.data.len() < MAX_RESPONSE_BYTES {
+        let evaluate_rows = |results: &mut DatumColumn, row_count: &mut usize| {
+            while *row_count < max_row_count && results.data.len() < MAX_RESPONSE_BYTES {
                 for (index, argument) in arguments.iter().enumerate() {
                     let (values, null_flags) =
-                        argument.get_row(row_count.min(argument.get_row_count() - 1), 1);
+                        argument.get_row((*row_count).min(argument.get_row_count() - 1), 1);
                     (
                         (*parameters.add(index)).value,
                         (*parameters.add(index)).isnull,
@@ -231,9 +252,13 @@ unsafe fn evaluate_expression(
                         .evalfunc
                         .map(|evaluate| evaluate(state, context, &mut is_null)),
                 };
-                append_result(&mut results, layout, value.filter(|_| !is_null));
+                append_result(
+                    results,
+                    layout,
+                    value.filter(|_| !(is_null || returns_errors)),
+                );
                 MemoryContextReset(row_memory);
-                row_count += 1;
+                *row_count += 1;
                 let is_clock_due = row_count.is_power_of_two()
                     || row_count.is_multiple_of(MAX_ROWS_PER_CLOCK_READ);
                 if is_clock_due && start_time.elapsed() > TIME_SLICE {
@@ -241,8 +266,28 @@ unsafe fn evaluate_expression(
                 }
             }
         };
-        PgMemoryContexts::For(row_memory)
-            .switch_to(|_| pg_sys::ffi::pg_guard_ffi_boundary(evaluate_rows));
+        PgMemoryContexts::For(row_memory).switch_to(|_| {
+            while let Err((code, message)) =
+                catch_error(|| evaluate_rows(&mut results, &mut row_count))
+            {
+                let sqlstate = read_c_string(pg_sys::unpack_sql_state(code));
+                // Any other error can leave more than memory, and a set keeps its position.
+                if !returns_errors
+                    || !sqlstate.starts_with(DATA_EXCEPTION_CLASS)
+                    || set_state.is_some()
+                {
+                    raise_error(code.into(), message);
+                }
+                results.null_flags.push(0);
+                append_packed(&mut results.data, (sqlstate + &message).as_bytes());
+                results.end_offsets.push(results.data.len() as u32);
+                MemoryContextReset(row_memory);
+                row_count += 1;
+                if start_time.elapsed() > TIME_SLICE {
+                    break;
+                }
+            }
+        });
     }
     (row_count, results)
 }
@@ -345,15 +390,21 @@ unsafe fn evaluate_aggregate(
     // `SPI_finish`, by a closure that owns no value with a destructor.
     unsafe {
         pg_sys::SPI_connect();
-        let status = pg_sys::SPI_execute_with_args(
-            query.as_ptr(),
-            arrays.len() as i32,
-            array_types.as_mut_ptr(),
-            arrays.as_mut_ptr(),
-            ptr::null(),
-            true,
-            0,
-        );
+        let mut status = 0;
+        let result = catch_error(|| {
+            status = SPI_execute_with_args(
+                query.as_ptr(),
+                arrays.len() as i32,
+                array_types.as_mut_ptr(),
+                arrays.as_mut_ptr(),
+                ptr::null(),
+                true,
+                0,
+            )
+        });
+        if let Err((code, message)) = result {
+            raise_error(code.into(), message);
+        }
         assert_eq!(status, pg_sys::SPI_OK_SELECT as i32);
         let table = *pg_sys::SPI_tuptable;
         let layout = get_layout(pg_sys::SPI_gettypeid(table.tupdesc, 1));

@@ -6,6 +6,7 @@
 //! sends it to a scan node, or runs the row path.
 
 mod client;
+mod error_text;
 mod executor;
 mod explain;
 mod fragment;

@@ -45,6 +45,40 @@ pub struct Decimal {
     scale: i32,
 }
 
+/// Compares stored digits, because the mantissa of a short value such as `1e131000` is long.
+pub fn compare_numerics(left: Value<'_>, right: Value<'_>) -> Result<Ordering> {
+    let read_payload = |value| match value {
+        Value::Scaled { mantissa, scale } => {
+            Ok(encode_scaled(mantissa.into(), scale).to_vec().into())
+        }
+        _ => get_payload(value),
+    };
+    let payloads = [read_payload(left)?, read_payload(right)?];
+    let [left, right] = (payloads.each_ref())
+        .map(|payload| format::Numeric::parse(payload).map_err(create_invalid_data_error));
+    let (left, right) = (left?, right?);
+    let get_rank = |numeric: &format::Numeric<'_>| match numeric.sign {
+        NumericSign::NegativeInfinity => -2,
+        NumericSign::PositiveInfinity => 2,
+        NumericSign::NotANumber => 3,
+        _ if numeric.list_digits().all(|digit| digit == 0) => 0,
+        NumericSign::Negative => -1,
+        NumericSign::Positive => 1,
+    };
+    // The first difference in the weights and values of the non-zero digits decides.
+    let [left_digits, right_digits] = [&left, &right].map(|numeric| {
+        let weights = (0..).map(|index| i32::from(numeric.weight) - index);
+        weights
+            .zip(numeric.list_digits())
+            .filter(|&(_, digit)| digit != 0)
+    });
+    Ok(match (get_rank(&left), get_rank(&right)) {
+        (1, 1) => left_digits.cmp(right_digits),
+        (-1, -1) => right_digits.cmp(left_digits),
+        (left_rank, right_rank) => left_rank.cmp(&right_rank),
+    })
+}
+
 impl Numeric {
     pub fn from_scaled(mantissa: impl Into<IBig>, scale: u16) -> Numeric {
         Numeric::Finite(Decimal {
@@ -340,4 +374,34 @@ fn divide_rounded(dividend: &IBig, divisor: &IBig) -> IBig {
     let divisor_magnitude = divisor.unsigned_abs();
     let magnitude = (dividend.unsigned_abs() + (&divisor_magnitude >> 1)) / divisor_magnitude;
     IBig::from_parts(dividend.sign() * divisor.sign(), magnitude)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_digits_have_the_order_of_their_values() {
+        let mantissas = [0, 1, 9999, 10_000, 10_001, 100_000_001, 10_i128.pow(30) + 1];
+        let mut numerics = vec![
+            Numeric::NegativeInfinity,
+            Numeric::PositiveInfinity,
+            Numeric::NotANumber,
+        ];
+        for mantissa in mantissas.into_iter().flat_map(|value| [value, -value]) {
+            numerics.extend([0, 1, 4, 8, 30].map(|scale| Numeric::from_scaled(mantissa, scale)));
+        }
+        for (left, right) in numerics
+            .iter()
+            .flat_map(|left| numerics.iter().map(move |right| (left, right)))
+        {
+            let datums = [left, right].map(|numeric| numeric.to_datum().unwrap());
+            let left_value = (left.to_scaled())
+                .map_or(Value::Bytes(&datums[0]), |(mantissa, scale)| {
+                    Value::Scaled { mantissa, scale }
+                });
+            let ordering = compare_numerics(left_value, Value::Bytes(&datums[1])).unwrap();
+            assert_eq!(ordering, left.compare(right), "{left} and {right}");
+        }
+    }
 }

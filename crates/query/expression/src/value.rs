@@ -10,7 +10,7 @@ use lakeshared_plan::{DataType, SortKey};
 use crate::Result;
 use crate::error::create_invalid_data_error;
 use crate::function::compare_order_keys;
-use crate::numeric::Numeric;
+use crate::numeric::compare_numerics;
 use crate::services::read_toast_payload;
 
 pub fn get_storage_class(data_type: DataType) -> StorageClass {
@@ -177,5 +177,5 @@ pub fn compare_values(data_type: DataType, left: Value<'_>, right: Value<'_>) ->
         let right = i128::from(right) * i128::from(get_power_of_ten(left_scale));
         return Ok(left.cmp(&right));
     }
-    Ok(Numeric::from_value(left)?.compare(&Numeric::from_value(right)?))
+    compare_numerics(left, right)
 }

@@ -85,6 +85,8 @@ pub struct FunctionRequest<P = Program> {
     pub row_count: usize,
     /// Each has one column, with at least `row_count` rows, or with one row for a constant.
     pub arguments: Vec<ResultBatch>,
+    /// Whether the result of an expression is each row's data exception, as in `ErrorFunction::Catch`.
+    pub returns_errors: bool,
 }
 
 /// The results of the first rows of a request, at least one, or the reason for a refusal.

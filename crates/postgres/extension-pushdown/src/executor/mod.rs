@@ -9,6 +9,7 @@ mod explain;
 mod hidden_rows;
 mod join_guards;
 mod local_input;
+mod packed_values;
 mod replay;
 mod row_order;
 mod row_stream;
@@ -74,7 +75,7 @@ struct ColumnarScanState {
 }
 
 /// A detail and a hint can follow in `message`, each after `ScanError::FIELD_SEPARATOR`.
-fn raise_error(code: PgSqlErrorCode, message: String) -> ! {
+pub fn raise_error(code: PgSqlErrorCode, message: String) -> ! {
     let mut fields = message.split(ScanError::FIELD_SEPARATOR).map(str::to_owned);
     let mut report = ErrorReport::new(code, fields.next().unwrap_or_default(), "ColumnarScan");
     if let Some(detail) = fields.next().filter(|detail| !detail.is_empty()) {
@@ -100,7 +101,7 @@ pub fn raise_required_error(relation_oid: Oid, reason: &dyn Display) -> ! {
 fn raise_scan_error(error: ScanError) -> ! {
     let code = match &error {
         ScanError::Sql { sqlstate, message } => {
-            raise_error(parse_sqlstate(sqlstate), message.clone())
+            raise_error(parse_sqlstate(sqlstate).into(), message.clone())
         }
         ScanError::Refused(_) => PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED,
         ScanError::Unavailable(_) => PgSqlErrorCode::ERRCODE_SYSTEM_ERROR,
@@ -158,12 +159,11 @@ pub fn list_plan_inputs(node: Pointer<pg_sys::PlanState>) -> Vec<Pointer<pg_sys:
 }
 
 /// Packs five characters as `MAKE_SQLSTATE` does.
-fn parse_sqlstate(sqlstate: &str) -> PgSqlErrorCode {
+fn parse_sqlstate(sqlstate: &str) -> i32 {
     let digits = sqlstate.bytes().take(5).rev();
-    let code = digits.fold(0, |code, digit| {
+    digits.fold(0, |code, digit| {
         code << 6 | i32::from(digit.wrapping_sub(b'0') & 0x3F)
-    });
-    code.into()
+    })
 }
 
 /// # Safety

@@ -7,6 +7,7 @@ use lakeshared_pgformat::varlena::Varlena;
 use lakeshared_plan::{DatumColumn, Plan, ResultBatch, ScanError};
 use pgrx::pg_sys::{self, TupleTableSlot};
 
+use super::packed_values::{is_packed_column, pack_headers};
 use super::replay::Recording;
 use super::rows::{DecodedBatch, MalformedBatch, OutputLayout};
 use super::spool::Spool;
@@ -28,6 +29,7 @@ pub struct RowStream {
     recording: Option<Recording>,
     target_prefetcher: Option<TargetPrefetcher>,
     rows: Rc<RefCell<UpcomingRows>>,
+    packed_columns: Vec<usize>,
     /// The index of the column with the error of each row.
     error_column: Option<usize>,
     errors: DatumColumn,
@@ -40,10 +42,11 @@ impl RowStream {
         remote_scan: RemoteScan,
         first_event: ScanEvent,
         fragment: &Fragment,
+        is_spooled: bool,
         error_column: Option<usize>,
         skipped_row_count: u64,
     ) -> Result<RowStream, ScanError> {
-        let events = match fragment.is_modification_input {
+        let events = match is_spooled {
             true => EventSource::Spool(Spool::receive_rows(remote_scan, first_event)?),
             false => EventSource::Remote {
                 remote_scan: Box::new(remote_scan),
@@ -61,6 +64,9 @@ impl RowStream {
                     .map(|node| node.get_base_type())
                     .collect(),
             ),
+            packed_columns: (0..fragment.outputs.len())
+                .filter(|&index| is_packed_column(fragment, fragment.outputs[index]))
+                .collect(),
             error_column,
             errors: DatumColumn::default(),
             skipped_row_count,
@@ -131,6 +137,9 @@ impl RowStream {
         if batch.row_count == 0 {
             rows.batch = DecodedBatch::default();
             return Ok(());
+        }
+        for &index in &self.packed_columns {
+            batch.columns.get_mut(index).and_then(pack_headers);
         }
         (rows.batch.decode(batch, layouts))
             .map_err(|MalformedBatch| ScanError::Internal("a result batch is malformed".to_owned()))

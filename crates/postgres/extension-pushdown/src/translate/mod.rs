@@ -40,7 +40,7 @@ use pgrx::pg_sys::{self, AttrNumber};
 
 use self::aggregate::check_equality_operator;
 pub use self::aggregate::check_grouping_operator;
-pub use self::allowlist::get_comparison_operator;
+pub use self::allowlist::{check_utf8_encoding, get_comparison_operator};
 use self::constants::MissingValues;
 pub use self::constants::{ConstantValue, LocalRows, Translation, translate_fragment};
 pub use self::ordering::read_enum_ranks;

@@ -279,6 +279,12 @@ pub fn is_user_function_call(node: Expr) -> bool {
     }
 }
 
+fn find_portable_collation(node: Expr) -> Option<Oid> {
+    // SAFETY: The node is an expression.
+    Some(unsafe { pg_sys::exprCollation(node.as_ptr()) })
+        .filter(|oid| PORTABLE_COLLATIONS.contains(&oid.to_u32()))
+}
+
 /// Adds the subexpressions of `node` that scan nodes evaluate to `arguments`. Returns `None` if the
 /// rest is not portable. Below a node that `is_closed`, PostgreSQL decides what is evaluated.
 fn collect_arguments(node: Expr, is_closed: bool, arguments: &mut Vec<Expr>) -> Option<()> {
@@ -298,6 +304,12 @@ fn collect_arguments(node: Expr, is_closed: bool, arguments: &mut Vec<Expr>) -> 
             T_List | T_JsonValueExpr => collect_arguments(child, is_closed, arguments)?,
             T_JsonBehavior => collect_arguments(child, true, arguments)?,
             T_RowExpr if child.get_base_type() == pg_sys::RECORDOID => {
+                // A comparison of records takes the collations of their fields.
+                let mut fields = child.list_children().into_iter().flat_map(|node| match node.get_tag() {
+                    T_List => node.list_children(),
+                    _ => vec![node],
+                });
+                fields.all(|field| find_portable_collation(field).is_some()).then_some(())?;
                 collect_arguments(child, is_closed, arguments)?
             }
             T_Const if child.get_base_type() == pg_sys::UNKNOWNOID => {}
@@ -423,10 +435,13 @@ impl Translator {
         }
         let arguments = self.translate_expressions(&nodes)?;
         let types: Vec<Oid> = nodes.iter().map(|node| node.get_base_type()).collect();
-        let parameters = types
-            .iter()
-            .enumerate()
-            .map(|(index, &type_oid)| build_parameter(index, type_oid));
+        let parameters = Vec::from_iter(nodes.iter().enumerate().map(|(index, &argument)| {
+            let parameter = build_parameter(index, types[index]);
+            let collation = find_portable_collation(argument).unwrap_or(Oid::INVALID);
+            // SAFETY: The parameter is a new node.
+            unsafe { pg_sys::exprSetCollation(parameter.as_ptr(), collation) };
+            parameter
+        }));
         let tree = node.substitute(&nodes.into_iter().zip(parameters).collect::<Vec<_>>());
         let mut function =
             describe_function(encode_expression(tree), &types, node.get_base_type())?;

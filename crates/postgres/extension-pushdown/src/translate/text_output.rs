@@ -113,6 +113,8 @@ impl Translator {
                 ScalarFunction::EnumLabel(list_enum_labels(type_oid))
             }
             (TEXTOID | VARCHAROID, type_oid) if is_enum(type_oid) => {
+                // Its error quotes the text, which scan nodes read as UTF-8.
+                super::check_utf8_encoding()?;
                 self.can_raise_error = true;
                 ScalarFunction::EnumValue {
                     labels: list_enum_labels(type_oid),

@@ -249,6 +249,24 @@ impl Call {
         Ok(Rc::new(results))
     }
 
+    /// Returns the error of each of `rows`, if a function process can find them in one pass.
+    pub(crate) fn catch_errors(
+        &self,
+        arguments: &[Rc<Vector>],
+        rows: &Bitmap,
+    ) -> Result<Option<Vector>> {
+        let ScalarFunction::Postgres(function) = &self.function else {
+            return Ok(None);
+        };
+        let (limit, indexes) = (&self.request_row_count, &self.varying_indexes);
+        matches!(
+            function.program.body,
+            lakeshared_plan::ProgramBody::Expression(_)
+        )
+        .then(|| postgres::evaluate_rows(function, limit, indexes, arguments, rows, true))
+        .transpose()
+    }
+
     /// Tells whether the function takes varlenas, and less time for short ones than a lookup of them.
     fn is_cheaper_than_hashing(&self) -> bool {
         use JsonbFunction::{Get, GetPath, GetPathText, GetText, HasKey};
@@ -305,6 +323,7 @@ impl Call {
                     &self.varying_indexes,
                     arguments,
                     rows,
+                    false,
                 )
             };
             return match (function.fast_path, arguments) {

@@ -31,15 +31,21 @@ const MAX_REQUEST_BYTES: usize = 4 << 20;
 const MAX_RESULT_BYTES: usize = 8 << 20;
 const MAX_GROWTH_FACTOR: usize = 4;
 
-/// `max_row_count` follows how many rows PostgreSQL answers in its time slice.
+/// `max_row_count` follows how many rows PostgreSQL answers in its time slice. For `returns_errors`,
+/// see [`FunctionRequest`].
 pub fn evaluate_rows(
     function: &PostgresFunction,
     max_row_count: &AtomicUsize,
     varying_indexes: &[usize],
     arguments: &[Rc<Vector>],
     rows: &Bitmap,
+    returns_errors: bool,
 ) -> Result<Vector> {
-    let mut results = ColumnBuilder::new_temporary(get_storage_class(function.result_type));
+    let result_type = match returns_errors {
+        true => DataType::Text,
+        false => function.result_type,
+    };
+    let mut results = ColumnBuilder::new_temporary(get_storage_class(result_type));
     let row_indexes = collect_indexes(rows);
     let mut remaining_rows = row_indexes.as_slice();
     let (mut byte_count, mut max_byte_count) = (0, MAX_RESULT_BYTES);
@@ -52,6 +58,7 @@ pub fn evaluate_rows(
             varying_indexes,
             arguments,
             &remaining_rows[..limit],
+            returns_errors,
         )?;
         let response = get_function_service()?.send_request(&function.locale, &request)?;
         let (row_count, column) = response.map_err(ScanError::Refused)?;
@@ -67,9 +74,7 @@ pub fn evaluate_rows(
             .filter(|rows| !rows.is_empty());
         for (index, &row) in answered_rows.ok_or_else(create_error)?.iter().enumerate() {
             (results.get_row_count()..row as usize).for_each(|_| results.push_null());
-            results.push_value(
-                read_value(&column, function.result_type, index).ok_or_else(create_error)?,
-            );
+            results.push_value(read_value(&column, result_type, index).ok_or_else(create_error)?);
         }
         if !remaining_rows.is_empty() {
             max_row_count.store(2 * row_count, Ordering::Relaxed);
@@ -116,6 +121,7 @@ fn build_request<'a>(
     varying_indexes: &[usize],
     arguments: &[Rc<Vector>],
     mut rows: &[u32],
+    returns_errors: bool,
 ) -> Result<FunctionRequest<&'a lakeshared_plan::Program>> {
     let mut batches = Vec::with_capacity(arguments.len());
     for (index, (vector, &is_varlena)) in arguments.iter().zip(&function.varlena_flags).enumerate()
@@ -151,6 +157,7 @@ fn build_request<'a>(
         program: &function.program,
         row_count: rows.len(),
         arguments: batches,
+        returns_errors,
     })
 }
 

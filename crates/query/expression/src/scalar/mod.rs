@@ -203,7 +203,9 @@ impl Scalar {
                         .evaluate(&batch, &batch.selection)
                         .map(Rc::unwrap_or_clone)
                 };
+                // With a memo, only one of the rows with equal keys would report its error.
                 if Memo::is_dense(&key)
+                    && !row_errors::is_listing_errors()
                     && active.has_ones()
                     && let Some(results) = memo.evaluate(&[&key], active, compute_rows)?
                 {
@@ -235,7 +237,7 @@ impl Scalar {
             } => return row_errors::evaluate_function(*function, arguments, batch, active),
             ScalarKind::Call { call, arguments } => {
                 let arguments: Vec<_> = arguments.iter().map(evaluate).collect::<Result<_>>()?;
-                return call.evaluate(&arguments, active);
+                return row_errors::evaluate_call(call, &arguments, batch, active);
             }
         };
         Ok(Rc::new(vector))

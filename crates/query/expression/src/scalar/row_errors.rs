@@ -14,6 +14,7 @@ use super::Scalar;
 use crate::Result;
 use crate::batch::{Batch, BatchColumn};
 use crate::error::create_sql_error;
+use crate::function::Call;
 use crate::kernels::{collect_indexes, map_values};
 use crate::value::{get_payload, get_storage_class};
 use crate::vector::Vector;
@@ -67,6 +68,29 @@ pub fn raise_errors(batch: &Batch<'_>, errors: impl IntoIterator<Item = RowError
         REPORTED_ERRORS.set(errors.map(convert_row).collect());
     }
     Err(first_error)
+}
+
+pub fn is_listing_errors() -> bool {
+    IS_LISTING.get()
+}
+
+/// Bisection would send one request to a function process for each row that fails.
+pub fn evaluate_call(
+    call: &Call,
+    arguments: &[Rc<Vector>],
+    batch: &Batch<'_>,
+    active: &Bitmap,
+) -> Result<Rc<Vector>> {
+    let result = call.evaluate(arguments, active);
+    if IS_LISTING.get()
+        && result
+            .as_ref()
+            .is_err_and(|error| error.to_row_error().is_some())
+        && let Some(errors) = suppress_row_error(call.catch_errors(arguments, active))?.flatten()
+    {
+        raise_errors(batch, read_error_vector(&errors, active)?)?;
+    }
+    result
 }
 
 /// Removes the rows for which `evaluate` fails from `rows`, and returns their errors.

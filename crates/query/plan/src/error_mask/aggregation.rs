@@ -1,7 +1,7 @@
 //! Operators that combine rows. The error of an input passes to each result that depends on it.
 
 use super::rows::{MaskedRows, catch_error, coalesce_errors, ignore_error};
-use super::{Exclusion, MaskScope, build_absent_error};
+use super::{Exclusion, MaskScope, build_absent_error, mask_projection};
 use crate::AggregateFunction::Min;
 use crate::Expression::{self, Column};
 use crate::{Aggregate, DataType, Frame, FrameBound, Plan, SortKey, Window, WindowFunction};
@@ -118,7 +118,14 @@ impl MaskScope {
         row_count: usize,
         exclusion: Exclusion,
     ) -> Option<MaskedRows> {
-        let rows = self.mask_plan(input, exclusion.max(Exclusion::FilterOrLimit))?;
+        let rows = match input {
+            Plan::Project { input, expressions } if exclusion != Exclusion::Join => {
+                let rows = self.mask_plan(input, Exclusion::FilterOrLimit)?;
+                let key_values = keys.iter().map(|key| &expressions[key.column_index]);
+                mask_projection(raise_key_errors(rows, key_values), expressions)
+            }
+            _ => self.mask_plan(input, exclusion.max(Exclusion::FilterOrLimit))?,
+        };
         let add_top_n = |input, keys| Plan::TopN {
             input: Box::new(input),
             keys,
@@ -136,6 +143,20 @@ impl MaskScope {
         spread_row_error(&mut rows, &[]);
         Some(rows.add_operator(|input| add_top_n(input, keys)))
     }
+}
+
+/// A row that exists and has an unknown sort key fails a top-N, which need not read the other rows.
+fn raise_key_errors<'e>(
+    mut rows: MaskedRows,
+    keys: impl Iterator<Item = &'e Expression>,
+) -> MaskedRows {
+    for key in rows.read_all(keys).into_iter().filter(Expression::can_fail) {
+        let is_uncertain = rows.row_error.clone().map(Expression::test_not_null);
+        let is_evaluated = key.test_not_null().test_not_null();
+        let test = Expression::Or(is_uncertain.into_iter().chain([is_evaluated]).collect());
+        rows.plan = rows.plan.add_filter(vec![test]);
+    }
+    rows
 }
 
 /// A row with unknown keys can belong to any group that has its other keys. Returns the error of such

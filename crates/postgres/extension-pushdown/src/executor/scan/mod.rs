@@ -22,6 +22,7 @@ use super::rows::OutputLayout;
 use super::snapshot::get_scan_lsn;
 use super::{fetch_next_row, raise_required_error, raise_scan_error};
 use crate::client::ScanEvent;
+use crate::error_text::ThrowErrorData;
 use crate::fragment::Fragment;
 use crate::nodes::{Pointer, has_security_barrier, read_list};
 use crate::settings::{ColumnarMode, MODE, record_scan_times};
@@ -182,7 +183,7 @@ impl ColumnarScan {
         }
         // SAFETY: The caller guarantees the absence of destructors.
         unsafe {
-            run_guarded(|| self.phase = Phase::NotStarted);
+            run_guarded(|| self.leave_stream(Phase::NotStarted));
             self.repeat_attempts();
         }
         true
@@ -195,10 +196,11 @@ impl ColumnarScan {
         unsafe {
             while !self.is_started() {
                 match run_guarded(|| self.attempt_scan()) {
-                    Some(Prerequisite::Constant { index }) => {
+                    Err(error) => ThrowErrorData(error.as_ptr()),
+                    Ok(Some(Prerequisite::Constant { index })) => {
                         self.runtime_constants[index].evaluate()
                     }
-                    Some(Prerequisite::LocalInputs) if !self.local_inputs.run_subplans() => {
+                    Ok(Some(Prerequisite::LocalInputs)) if !self.local_inputs.run_subplans() => {
                         let reason = "an input from PostgreSQL exceeds lakeshared.max_local_input_rows or 128 MiB";
                         self.phase = Phase::RowPath {
                             reason: reason.to_owned(),
@@ -340,7 +342,9 @@ impl ColumnarScan {
 
     pub fn end(&mut self) {
         self.leave_stream(Phase::Finished);
-        self.recorded_stream = None;
+        if let Some(stream) = self.recorded_stream.take() {
+            stream.close_spool();
+        }
         // SAFETY: The row plan is initialized, and this is its last use.
         unsafe { pg_sys::ExecEndNode(self.row_plan.as_ptr()) };
     }

@@ -7,18 +7,21 @@ use lakeshared_plan::{
     UNMASKABLE_SQLSTATE, mask_errors,
 };
 use lakeshared_types::Lsn;
-use pgrx::{PgMemoryContexts, pg_sys};
+use pgrx::PgMemoryContexts;
+use pgrx::pg_sys::{self, ErrorData};
 
 use super::{ColumnarScan, Phase};
 use crate::client::{RemoteScan, ScanEvent};
+use crate::error_text::build_error_data;
 use crate::executor::activity::count_table_reads;
 use crate::executor::constants::RuntimeConstant;
 use crate::executor::hidden_rows::may_test_toasted_value;
-use crate::executor::raise_scan_error;
 use crate::executor::replay::Recording;
 use crate::executor::row_stream::RowStream;
 use crate::executor::switch::hash_parser_settings;
+use crate::executor::{parse_sqlstate, raise_scan_error};
 use crate::fragment::Fragment;
+use crate::function_server::DATA_EXCEPTION_CLASS;
 use crate::nodes::Pointer;
 use crate::order_sensitivity::is_fragment_order_sensitive;
 use crate::own_writes::{OwnWrites, count_changed_rows};
@@ -32,7 +35,6 @@ const MAX_UNGATED_START_COUNT: u64 = 16;
 /// The rows that an ordered scan computes first, for a cursor and for a consumer of all rows.
 const CURSOR_ROW_COUNT: usize = 1 << 10;
 const BULK_ROW_COUNT: usize = 1 << 16;
-const DATA_EXCEPTION_CLASS: &str = "22";
 const OVERFLOW_SQLSTATES: [&str; 2] = ["22003", "22008"];
 
 thread_local! {
@@ -79,17 +81,20 @@ struct RowSequence {
 }
 
 impl ColumnarScan {
-    /// Sends the query, selects the row path, or prepares another attempt.
-    pub(super) fn attempt_scan(&mut self) -> Option<Prerequisite> {
+    /// Sends the query, selects the row path, or prepares another attempt. The caller raises the error.
+    pub(super) fn attempt_scan(&mut self) -> Result<Option<Prerequisite>, Pointer<ErrorData>> {
         let result = match self.attempts.late_error.take() {
             Some(error) => Err(error),
             None => self.send_query(),
         };
         let result = (result.or_else(|error| self.prepare_retry(error)))
             .and_then(|next| next.map_or(Ok(None), |next| self.omit_unreached_input(next)));
-        result.unwrap_or_else(|error| {
-            self.handle_failure(error);
-            None
+        let result = result.or_else(|error| self.handle_failure(error).map(|()| None));
+        result.map_err(|error| match unwrap_policy_error(error) {
+            ScanError::Sql { sqlstate, message } => {
+                build_error_data(parse_sqlstate(&sqlstate), &message)
+            }
+            error => raise_scan_error(error),
         })
     }
 
@@ -121,13 +126,14 @@ impl ColumnarScan {
         }
     }
 
-    fn handle_failure(&mut self, error: ScanError) {
+    /// Selects the row path, or returns `error`.
+    fn handle_failure(&mut self, error: ScanError) -> Result<(), ScanError> {
         let is_internal = matches!(&error, ScanError::Sql { sqlstate, .. } if self.may_be_internal_error(sqlstate));
         let can_reveal_hidden_row = self.lsn.is_ok()
             && self.has_hidden_rows()
             && (is_internal || self.has_barrier_view() || error.to_row_error().is_none());
         match error {
-            error if self.attempts.returned_row_count > 0 => raise_row_error(error),
+            error if self.attempts.returned_row_count > 0 => return Err(error),
             // The message, and in `require` mode the failure itself, can depend on a hidden row.
             ScanError::Refused(_) | ScanError::Sql { .. } if can_reveal_hidden_row => {
                 let reason = "scan nodes refused or failed, possibly for a hidden row".to_owned();
@@ -140,19 +146,21 @@ impl ColumnarScan {
             }
             ScanError::Refused(reason) => self.use_row_path(reason),
             // The load of analysts must not fail the application's writes.
-            ScanError::Overloaded(reason) if self.fragment.is_modification_input => {
+            ScanError::Overloaded(reason)
+                if self.fragment.is_modification_input
+                    || (self.is_in_modification() && !self.may_contradict_choice()) =>
+            {
                 self.use_row_path(reason)
             }
-            // Pages could contradict a choice that scan nodes have made for the same statement.
             ScanError::Unavailable(reason)
-                if MODE.get() != ColumnarMode::Require
-                    && (self.identify_choice()).is_none_or(|id| LAST_CHOICE.get() != Some(id)) =>
+                if MODE.get() != ColumnarMode::Require && !self.may_contradict_choice() =>
             {
                 UNAVAILABLE_STATEMENT_TIME.set(get_statement_time());
                 self.use_row_path(reason);
             }
-            error => raise_row_error(error),
+            error => return Err(error),
         }
+        Ok(())
     }
 
     /// Returns whether PostgreSQL can lack this error for the same rows. Aggregates and window frames
@@ -169,6 +177,20 @@ impl ColumnarScan {
         }
         !sqlstate.starts_with(DATA_EXCEPTION_CLASS)
             || (OVERFLOW_SQLSTATES.contains(&sqlstate) && combines_rows(&self.fragment))
+    }
+
+    /// Returns whether the statement has an `UPDATE`, `DELETE` or `MERGE`, or a CTE that writes.
+    fn is_in_modification(&self) -> bool {
+        use pg_sys::CmdType::{CMD_DELETE, CMD_MERGE, CMD_UPDATE};
+        // SAFETY: The node has an executor state, with the statement's plan.
+        let statement = unsafe { &*(*self.node.read().ss.ps.state).es_plannedstmt };
+        statement.hasModifyingCTE
+            || matches!(statement.commandType, CMD_UPDATE | CMD_DELETE | CMD_MERGE)
+    }
+
+    /// Returns whether pages could contradict a choice that scan nodes have made for the same statement.
+    fn may_contradict_choice(&self) -> bool {
+        (self.identify_choice()).is_some_and(|id| LAST_CHOICE.get() == Some(id))
     }
 
     /// Identifies the statement, if the row path can give another valid result than scan nodes.
@@ -379,12 +401,12 @@ impl ColumnarScan {
             };
         }
         let can_replay = attempts.returned_row_count == 0 && !fragment.is_modification_input;
-        if let Some(mut stream) = self.recorded_stream.take()
-            && can_replay
-            && stream.rewind_for(&plan)
-        {
-            self.phase = Phase::Streaming(stream);
-            return Ok(());
+        if let Some(mut stream) = self.recorded_stream.take() {
+            if can_replay && stream.rewind_for(&plan) {
+                self.phase = Phase::Streaming(stream);
+                return Ok(());
+            }
+            stream.close_spool();
         }
         // Other scans are rarely repeated, and would pay for the copies.
         let may_be_repeated = self.is_order_visible || self.start_count > 0;
@@ -395,6 +417,8 @@ impl ColumnarScan {
             remote_scan,
             event,
             fragment,
+            fragment.is_modification_input
+                || (self.is_in_modification() && !consumer.can_stop_early),
             error_column,
             attempts.returned_row_count,
         )?;
@@ -422,10 +446,6 @@ fn unwrap_policy_error(error: ScanError) -> ScanError {
         }
         error => error,
     }
-}
-
-fn raise_row_error(error: ScanError) -> ! {
-    raise_scan_error(unwrap_policy_error(error))
 }
 
 fn start_remote_scan(

@@ -1,0 +1,121 @@
+"""Scan nodes report PostgreSQL's errors, with their text and without undue work."""
+
+import pytest
+from psycopg import errors
+
+from harness.differential.compare import get_outcome, list_columnar_scans
+
+# Each query that has this timeout needs about a second, and a slow algorithm needs many minutes.
+TIMEOUT_SQL = "SET statement_timeout = '90s'"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(
+        "--readers=0", "--scan-nodes=1", "--config=scan.worker_threads=2"
+    )
+    cluster.query("""CREATE TABLE payments AS
+        SELECT id, 'P-' || id AS reference, id::numeric(12, 2) AS amount
+        FROM generate_series(1, 1000000) id; ANALYZE payments""")
+    return cluster
+
+
+@pytest.fixture
+def session(cluster):
+    with cluster.connect(columnar="prefer") as connection:
+        connection.execute(f"SET lakeshared.columnar_startup_cost = 0; {TIMEOUT_SQL}")
+        yield connection
+
+
+def assert_outcome_of_pages(session, sql):
+    session.execute("SET lakeshared.columnar = off")
+    expected = get_outcome(session, sql, set())
+    session.execute("SET lakeshared.columnar = prefer")
+    assert get_outcome(session, sql, set()) == expected
+    return expected
+
+
+@pytest.mark.parametrize(
+    ("encoding", "text"), [("LATIN1", "zwölf %41"), ("EUC_JP", "千円"), ("UTF8", "zwölf %41")]
+)
+def test_an_error_quotes_its_value_in_any_encoding(cluster, encoding, text):
+    name = encoding.lower()
+    cluster.query(f"""CREATE DATABASE {name} TEMPLATE template0 ENCODING {encoding}
+        LOCALE_PROVIDER libc LOCALE 'C'""")
+    with cluster.connect(name) as session:
+        session.execute(f"""CREATE TYPE digit AS ENUM ('1');
+            CREATE TABLE imports AS
+            SELECT id, CASE id WHEN 29000 THEN '{text}' ELSE '1' END AS amount
+            FROM generate_series(1, 30000) id; ANALYZE imports""")
+        for sql in [
+            "SELECT sum(amount::int) FROM imports",
+            "SELECT id FROM imports WHERE amount::int > 0 LIMIT 29500",
+            "SELECT count(amount::digit) FROM imports",
+            "SELECT count(amount::jsonb) FROM imports",
+            "SELECT count(*) FROM imports, json_array_elements(('[' || amount || ']')::json)",
+            """SELECT json_object_agg_unique(amount, id ORDER BY id)
+                FROM imports, generate_series(1, 2) WHERE id = 29000""",
+        ]:
+            # Scan nodes report no context.
+            session.execute("SET lakeshared.columnar = off")
+            expected = get_outcome(session, sql, set())
+            session.execute("SET lakeshared.columnar = prefer")
+            actual = get_outcome(session, sql, set())
+            assert text[:2] in expected.message and actual.sqlstate == expected.sqlstate, sql
+            assert actual.message.split("\nCONTEXT")[0] == expected.message.split("\nCONTEXT")[0]
+
+
+@pytest.mark.parametrize("condition", ["true", "id + 1 > 0"])
+def test_a_top_n_fails_at_its_first_failing_key(session, condition):
+    sql = f"""SELECT id FROM payments, generate_series(1, 100) copy WHERE {condition}
+        ORDER BY (reference || copy)::int LIMIT 10"""
+    with pytest.raises(errors.InvalidTextRepresentation):
+        session.execute(sql)
+
+
+def test_many_excluded_rows_can_fail_in_a_function_process(session):
+    sql = """SELECT count(*) FROM payments p JOIN payments q ON q.id = p.id + 1000000
+        WHERE q.reference::int > 0 AND q.id % 2 = 0"""
+    assert session.execute(sql).fetchall() == [(0,)]
+
+
+def test_a_list_of_large_numerics_is_compared_without_expanding_them(session):
+    values = ", ".join(f"{number * 7919 % 20011 - 10000}e131000" for number in range(20000))
+    session.execute("CREATE TABLE prices AS SELECT id, amount FROM payments WHERE id < 99")
+    session.execute("SET lakeshared.columnar = require")
+    sql = f"SELECT id FROM prices WHERE amount IN ({values}, 5, 7.000, 'NaN')"
+    assert sorted(session.execute(sql).fetchall()) == [(5,), (7,)]
+
+
+@pytest.mark.parametrize("collation", ["", 'COLLATE "C"', 'COLLATE "und-x-icu"'])
+def test_records_are_compared_in_the_collations_of_their_fields(session, collation):
+    sql = f"""SELECT id FROM (SELECT id, (id % 50, 'p-'::text {collation}) AS old,
+        (id / 990000 * 30 + 1, reference {collation}) AS new
+        FROM payments WHERE id % 50 <> 1) changes WHERE new > old"""
+    assert not assert_outcome_of_pages(session, sql).sqlstate
+
+
+def test_a_function_sees_the_stored_size_of_a_numeric(session):
+    session.execute("""CREATE FUNCTION get_size(numeric) RETURNS int STABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN pg_column_size($1); END';
+        CREATE TABLE balances AS SELECT amount FROM payments WHERE id < 9000""")
+    for sql in [
+        "SELECT get_size(amount), get_size(amount + 1) FROM balances",
+        "SELECT get_size(amount), count(*) FROM balances GROUP BY amount",
+    ]:
+        assert assert_outcome_of_pages(session, sql).rows
+        assert list_columnar_scans(session, sql)
+
+
+@pytest.mark.xfail(reason="pg_surgery changes the writer's pages for older snapshots", strict=False)
+def test_an_older_snapshot_has_one_result_after_pg_surgery(cluster, session):
+    cluster.query("""CREATE EXTENSION pg_surgery;
+        CREATE TABLE loans AS SELECT generate_series(1, 300000) AS id; ANALYZE loans""")
+    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    sql = "SELECT count(*) FROM loans"
+    counts = {session.execute(sql).fetchone() for _ in range(4)}
+    cluster.query("SELECT heap_force_kill('loans', ARRAY['(0,1)']::tid[])")
+    for mode in ["prefer", "off"]:
+        session.execute(f"SET lakeshared.columnar = {mode}")
+        counts.add(session.execute(sql).fetchone())
+    assert len(counts) == 1

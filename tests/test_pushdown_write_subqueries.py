@@ -1,0 +1,59 @@
+"""A statement that changes rows does not depend on the scan nodes of its subqueries."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.cluster import wait_until
+
+ROW_COUNT = 400_000
+SETUP_SQL = f"""
+    CREATE TABLE loans AS SELECT id, 100 AS balance, '' AS memo
+        FROM generate_series(1, {ROW_COUNT}) id;
+    ALTER TABLE loans ADD PRIMARY KEY (id);
+    CREATE TABLE payments AS SELECT id AS loan_id, 10 AS amount, repeat(md5(id::text), 3) AS memo
+        FROM loans;
+    CREATE FUNCTION is_eligible(int) RETURNS bool STABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN $1 > 0; END';
+    ANALYZE
+"""
+# The function keeps the join in PostgreSQL.
+UPDATE_SQL = """UPDATE loans l SET balance = balance - total, memo = left(t.memo, 1)
+    FROM (SELECT loan_id, sum(amount) AS total, max(memo) AS memo FROM payments GROUP BY 1) t
+    WHERE t.loan_id = l.id AND is_eligible(l.balance)"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(
+        "--readers=0",
+        "--scan-nodes=1",
+        "--config=scan.worker_threads=2",
+        "--config=scan.spill_mib=1",
+    )
+    cluster.query(SETUP_SQL)
+    return cluster
+
+
+def test_a_subquery_takes_the_row_path_if_scan_nodes_lack_memory(cluster):
+    with cluster.connect() as session, session.transaction(force_rollback=True):
+        session.execute("SET lakeshared.scan_memory_limit = '8MB'")
+        assert session.execute(UPDATE_SQL).rowcount == ROW_COUNT
+
+
+def test_an_update_outlasts_the_scan_node_of_its_subquery(cluster):
+    with (
+        cluster.connect() as session,
+        ThreadPoolExecutor(1) as executor,
+        cluster.connect() as application,
+    ):
+        # The subquery is then the outer input, which is read while rows are changed.
+        session.execute("SET enable_hashjoin = off; SET enable_mergejoin = off")
+        application.execute("BEGIN; SELECT FROM loans WHERE id % 100 = 0 FOR UPDATE")
+        future = executor.submit(session.execute, UPDATE_SQL)
+        blocked_sql = f"SELECT pg_blocking_pids({session.info.backend_pid}) <> '{{}}'"
+        wait_until(lambda: cluster.query(blocked_sql)[0][0], "the update waits for a row lock")
+        cluster.kill_nodes("scan1")
+        application.execute("COMMIT")
+        assert future.result().rowcount == ROW_COUNT
+    cluster.start_node("scan1")
