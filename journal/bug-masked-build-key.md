@@ -15,4 +15,7 @@ Making a missing value unmaskable was rejected. A row beyond a `LIMIT` would the
 
 **Cost.** One more column in the build input for each such key. Not measured.
 
-**Test.** `masked_errors_never_change_a_result` in the engine, and `tests/test_pushdown_masks.py`.
+**Test.** `masked_errors_never_change_a_result` in the engine, and `tests/test_pushdown_masks.py`. On the previous release, the random statements of
+`tests/test_differential_deferred.py` find this bug, the resumed scan's order and the recheck's unset state, without being given their queries.
+Seed 1 alone finds all three: a `LEFT JOIN` with a subquery in its build key lacks its matches, a `HAVING` with a late subquery repeats rows, and a modification crashes the writer.
+With the fixes, 720 queries, 360 policies and 360 modifications of the seeds 1 to 12 had no difference.

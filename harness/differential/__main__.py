@@ -12,6 +12,7 @@ from concurrent.futures import ProcessPoolExecutor
 import psycopg
 
 from harness.cluster import run_temporary_cluster
+from harness.differential.deferred_runner import DeferredRound
 from harness.differential.runner import CLUSTER_OPTIONS, Report, Round
 
 
@@ -27,6 +28,7 @@ def run_rounds(arguments: argparse.Namespace, process_index: int) -> Report:
                 seed, report = next(seeds), Report()
                 try:
                     Round(cluster, seed, report).run(arguments.queries_per_step)
+                    DeferredRound(cluster, seed, report).run(arguments.queries_per_step)
                 except (psycopg.Error, RuntimeError, TimeoutError):
                     report.differences.append(f"seed {seed} failed: {traceback.format_exc()}")
                     has_failed = True
