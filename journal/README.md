@@ -46,6 +46,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Encoding heap pages as Parquet](parquet-encoding.md)
 - [Serving pages from objects as stored](storage-cache.md)
 - [Latency while storage nodes fail](storage-failover.md)
+- [Every code path that deletes an object](object-deletions.md)
 - [Publication, imaging and ownership of a shard](storage-publication.md)
 - [How a storage node serves pages](storage-read-path.md)
 - [One classification of the object store's responses](store-response-classes.md)
