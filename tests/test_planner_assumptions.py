@@ -128,3 +128,15 @@ def test_an_older_snapshot_ignores_a_newer_constraint(cluster, mode, is_own_cons
             "ALTER TABLE fees ADD PRIMARY KEY (id)"
         )
         assert {sql: connection.execute(sql).rowcount for sql in counts} == counts
+
+
+@pytest.mark.parametrize("change", ["ADD CHECK (id < 2)", "ALTER id SET NOT NULL"])
+def test_an_older_snapshot_reads_a_child_that_a_newer_constraint_excludes(cluster, change):
+    cluster.query("""DROP TABLE IF EXISTS notes CASCADE; CREATE TABLE notes (id int);
+        CREATE TABLE old_notes () INHERITS (notes); INSERT INTO old_notes VALUES (2), (NULL)""")
+    with connect(cluster, "off") as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        cluster.query("DELETE FROM notes")
+        cluster.query(f"ALTER TABLE old_notes {change}")
+        for condition in ["id = 2", "id IS NULL"]:
+            assert connection.execute(f"SELECT FROM notes WHERE {condition}").rowcount == 1
