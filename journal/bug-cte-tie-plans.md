@@ -9,10 +9,12 @@ self-join and a `LIMIT` differed in 500 of 1,000 rows.
 which differed between the copies. The join order also depended on the width of the columns that were read.
 
 **Fix.** A scan contains a CTE's query only if that leaves no choice, whatever its plan. Otherwise PostgreSQL stores the rows once. In a
-subquery with a `LIMIT`, a window or `DISTINCT ON`, the join order ignores the columns that are read.
+subquery with a `LIMIT`, a window or `DISTINCT ON`, the join order ignores the columns that are read. That first attempt still differed in
+28 of 250 random views, because PostgreSQL removes a left join or a subquery whose outputs are unused. Such joins now follow all others, and
+750 random views agreed.
 
 **Cost.** The rows of such a CTE pass through PostgreSQL. No query of the analyst mix, the lending sets or TPC-H left the scan nodes: their
-tests pass unchanged. Such a subquery can get a wider build side, which was not measured.
+tests pass unchanged. Such a subquery can get a wider build side, or a later left join, which was not measured.
 
-**Test.** `test_two_references_to_a_cte_with_ties_see_the_same_rows` and
-`test_the_rows_of_a_view_do_not_depend_on_the_columns_that_are_read` in `tests/test_pushdown_subqueries.py`.
+**Test.** `test_two_references_to_a_cte_with_ties_see_the_same_rows` and the two tests of a view's rows in
+`tests/test_pushdown_subqueries.py`.

@@ -113,3 +113,16 @@ def test_a_whole_row_has_its_field_names_in_the_database_encoding(cluster):
         sql = "SELECT to_jsonb(t) FROM (SELECT DISTINCT año FROM pagos) t JOIN pagos USING (año)"
         assert "JOIN" in list_columnar_scans(connection, sql)[0]["Relations"]
         assert connection.execute(sql).fetchall() == [({"año": 2020},)] * 9
+
+
+@pytest.mark.parametrize("order", ["ORDER BY a.grade", ""])
+def test_the_rows_of_a_view_do_not_depend_on_a_removed_join(columnar, order):
+    pairs = f"""(SELECT a.id AS first_id, b.id AS second_id, percent,
+            (SELECT max(loan_id) FROM audits WHERE loan_id = b.id) AS audit
+        FROM loans a JOIN loans b USING (borrower_id) LEFT JOIN dealers d ON d.id = b.dealer_id
+        {order} LIMIT 1000) pairs"""
+    first_choice, *choices = (
+        {row[:2] for row in columnar.execute(f"SELECT first_id, second_id, {column} FROM {pairs}")}
+        for column in ["1", "percent", "audit"]
+    )
+    assert choices == [first_choice] * 2

@@ -5,6 +5,7 @@ mod cost;
 mod graph;
 mod reduction;
 mod search;
+mod trailing_joins;
 
 use lakeshared_plan::JoinKind;
 use pgrx::pg_sys;
@@ -14,6 +15,7 @@ use self::cost::{Estimate, Matching, estimate_join, get_mirror_kind};
 pub use self::cost::{estimate_fragment_cost, estimate_scan_cost};
 use self::graph::{JoinGraph, NodeSet};
 use self::reduction::reduce_subquery;
+use self::trailing_joins::detach_trailing_joins;
 use super::{Root, list_enclosing_levels};
 use crate::fragment::Fragment;
 use crate::nodes::insert_unique;
@@ -28,8 +30,16 @@ struct Optimizer {
 }
 
 /// The fragment's own joins must not be optimized yet.
-pub fn optimize_fragment(fragment: Fragment) -> Fragment {
-    apply_optimizer(create_optimizer, fragment)
+pub fn optimize_fragment(mut fragment: Fragment) -> Fragment {
+    if matches!(fragment.source.input, Input::Join(_)) {
+        fragment.source = create_optimizer(&fragment).optimize_source(&fragment.source);
+    }
+    if let Some(grouping) = (fragment.grouping.as_mut()).filter(|grouping| grouping.sets.is_empty())
+    {
+        grouping.dependent_keys = list_dependent_keys(&fragment.source, &grouping.keys);
+        add_partial_aggregation(&mut fragment.source, grouping);
+    }
+    fragment
 }
 
 /// Like [`optimize_fragment`], for a part of the query level `root`. The join order breaks ties, so
@@ -44,29 +54,27 @@ pub fn optimize_level_fragment(root: Root, fragment: Fragment) -> Fragment {
                 || !(query.limitCount.is_null() && query.limitOffset.is_null()))
     };
     match fragment.grouping.is_none() && list_enclosing_levels(root).any(can_choose_rows) {
-        true => apply_optimizer(create_uniform_optimizer, fragment),
+        true => Fragment {
+            source: optimize_for_any_outputs(fragment.source),
+            ..fragment
+        },
         false => optimize_fragment(fragment),
     }
 }
 
-fn apply_optimizer(create: fn(&Fragment) -> Optimizer, mut fragment: Fragment) -> Fragment {
-    if matches!(fragment.source.input, Input::Join(_)) {
-        fragment.source = create(&fragment).optimize_source(&fragment.source);
-    }
-    if let Some(grouping) = (fragment.grouping.as_mut()).filter(|grouping| grouping.sets.is_empty())
-    {
-        grouping.dependent_keys = list_dependent_keys(&fragment.source, &grouping.keys);
-        add_partial_aggregation(&mut fragment.source, grouping);
-    }
-    fragment
-}
-
-/// Assumes that one column of each relation is read.
-fn create_uniform_optimizer(fragment: &Fragment) -> Optimizer {
-    let range_indexes = fragment.source.list_range_indexes().into_iter();
-    Optimizer {
+/// Assumes that one column of each relation is read, and puts last the joins that only add outputs.
+fn optimize_for_any_outputs(mut source: Source) -> Source {
+    let range_indexes = source.list_range_indexes().into_iter();
+    let optimizer = Optimizer {
         output_columns: range_indexes.map(|index| (index, 1.0)).collect(),
-    }
+    };
+    let joins = detach_trailing_joins(&mut source);
+    joins
+        .into_iter()
+        .fold(optimizer.optimize_source(&source), |probe, join| {
+            let build = optimizer.optimize_source(&join.build);
+            optimizer.build_join(join.kind, [probe, build], join.conditions)
+        })
 }
 
 fn create_optimizer(fragment: &Fragment) -> Optimizer {
