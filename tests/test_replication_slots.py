@@ -1,6 +1,8 @@
 """Replication slots survive the writer, miss no change, and hold a bounded amount of WAL."""
 
 import re
+import subprocess
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from threading import Event
@@ -9,7 +11,7 @@ import psycopg
 import pytest
 from psycopg import errors, sql
 
-from harness.cluster import parse_lsn, run_program, wait_until
+from harness.cluster import get_program, parse_lsn, run_program, wait_until
 from harness.stock import run_stock_server
 from harness.writer import get_active_writer, pause_processes, query_when_available
 
@@ -292,6 +294,54 @@ def test_physical_slot_streams_the_wal_of_earlier_writers(cluster, tmp_path):
     run_program("pg_receivewal", *options, "-D", tmp_path, f"--endpos={stop_lsn}", timeout=120)
     records = run_program("pg_waldump", "-p", tmp_path, "-s", start_lsn, "-e", end_lsn, "-rXLOG")
     assert re.findall(r"RESTORE_POINT (\w+)", records) == ["first_term", "second_term"]
+
+
+def receive_wal(cluster, directory):
+    """Streams the slot `archive` to the end of the WAL."""
+    cluster.query("SELECT pg_switch_wal()")
+    [(stop_lsn,)] = cluster.query(
+        "INSERT INTO events VALUES (1) RETURNING pg_current_wal_insert_lsn()"
+    )
+    options = [f"--dbname={cluster.dsn}", "--slot=archive", "--no-loop", "--synchronous"]
+    run_program("pg_receivewal", *options, "-D", directory, f"--endpos={stop_lsn}", timeout=120)
+
+
+def test_new_physical_slot_keeps_its_wal_if_the_last_checkpoint_is_trimmed(cluster, tmp_path):
+    cluster.query("CHECKPOINT")
+    wait_for_trimming(cluster, write_wal(cluster, 20))
+    create = "SELECT lsn FROM pg_create_physical_replication_slot('archive', true)"
+    [(start_lsn,)] = cluster.query(create)
+    [(end_lsn,)] = cluster.query("SELECT pg_create_restore_point('retained')")
+    write_wal(cluster, 1)
+    cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    receive_wal(cluster, tmp_path)
+    records = run_program("pg_waldump", "-p", tmp_path, "-s", start_lsn, "-e", end_lsn, "-rXLOG")
+    assert re.findall(r"RESTORE_POINT (\w+)", records) == ["retained"]
+
+
+@pytest.mark.parametrize("reserves_wal", [True, False])
+def test_physical_slot_streams_the_first_segment_of_a_new_log(
+    start_cluster, tmp_path, reserves_wal
+):
+    cluster = start_cluster("--store-latency-ms=0..2")
+    cluster.query("CREATE TABLE events (id int)")
+    cluster.query("SELECT pg_create_physical_replication_slot('archive', %s)", [reserves_wal])
+    [(end_lsn,)] = cluster.query("SELECT pg_current_wal_lsn()")
+    command = [get_program("pg_receivewal"), f"--dbname={cluster.dsn}", "--slot=archive"]
+    query = f"SELECT 1 FROM pg_stat_replication WHERE flush_lsn >= '{end_lsn}'"
+    # The second consumer starts after the first has reported the segment's first bytes.
+    for _ in range(2):
+        directory = tempfile.mkdtemp(dir=tmp_path)
+        with subprocess.Popen(
+            [*command, "--no-loop", "--synchronous", "-D", directory]
+        ) as consumer:
+            try:
+                wait_until(lambda: consumer.poll() or cluster.query(query), "the WAL has arrived")
+                assert consumer.poll() is None
+            finally:
+                consumer.kill()
+        wait_until(lambda: not cluster.query("TABLE pg_stat_replication"), "the slot is released")
 
 
 def test_restored_copy_and_its_reader_have_no_slots(cluster, start_cluster):

@@ -14,6 +14,8 @@ use pgrx::pg_sys::{ReplicationSlotPersistentData, XLogRecPtr};
 struct SlotHooks {
     slot_saved: unsafe extern "C-unwind" fn(*const ReplicationSlotPersistentData),
     slot_dropped: unsafe extern "C-unwind" fn(*const ReplicationSlotPersistentData),
+    reserve_physical_wal:
+        unsafe extern "C-unwind" fn(*const ReplicationSlotPersistentData) -> XLogRecPtr,
     read_earlier_wal:
         unsafe extern "C-unwind" fn(*mut c_char, XLogRecPtr, usize, XLogRecPtr) -> usize,
 }
@@ -22,6 +24,7 @@ assert_layout!(
     SlotHooks = SlotHooks {
         slot_saved,
         slot_dropped,
+        reserve_physical_wal,
         read_earlier_wal
     }
 );
@@ -33,6 +36,7 @@ unsafe extern "C" {
 static SLOT_HOOKS: SlotHooks = SlotHooks {
     slot_saved: persistence::log_saved_slot,
     slot_dropped: persistence::log_dropped_slot,
+    reserve_physical_wal: persistence::reserve_physical_wal,
     read_earlier_wal: earlier_wal::read_earlier_wal,
 };
 

@@ -17,6 +17,34 @@ pub(crate) unsafe extern "C-unwind" fn log_saved_slot(data: *const ReplicationSl
     // SAFETY: the caller passes its private copy of what it wrote to the state file.
     let data = unsafe { &*data };
     let is_logical = data.database != InvalidOid;
+    let retained_lsn = match (data.restart_lsn, is_logical) {
+        _ if data.invalidated != RS_INVAL_NONE => None,
+        // The slot is about to reserve WAL, and is saved again only some time after that.
+        (0, true) => Some(get_insert_lsn()),
+        (0, false) => None,
+        (lsn, true) => Some(Lsn(lsn)),
+        // Physical consumers resume at the start of a segment.
+        (lsn, false) => Some(Lsn(lsn - lsn % WAL_SEGMENT_SIZE)),
+    };
+    log_change(data, Some(read_slot(data, retained_lsn)));
+}
+
+/// The slot starts after the record that retains its WAL, because the log nodes may have trimmed the
+/// last checkpoint, where PostgreSQL would start it.
+#[pg_guard]
+pub(crate) unsafe extern "C-unwind" fn reserve_physical_wal(
+    data: *const ReplicationSlotPersistentData,
+) -> pg_sys::XLogRecPtr {
+    // SAFETY: this process owns the slot, and the caller's lock excludes the checkpointer.
+    let data = unsafe { &*data };
+    let insert_lsn = get_insert_lsn().0;
+    let segment_lsn = Lsn(insert_lsn - insert_lsn % WAL_SEGMENT_SIZE);
+    let restart_lsn = log_change(data, Some(read_slot(data, Some(segment_lsn))));
+    flush_through(restart_lsn);
+    restart_lsn.0
+}
+
+fn read_slot(data: &ReplicationSlotPersistentData, retained_lsn: Option<Lsn>) -> StoredSlot {
     let state_path = format!("pg_replslot/{}/state", name_data_to_str(&data.name));
     // Without this snapshot, decoding would skip transactions until it has built another. A slot's
     // first `restart_lsn` needs none.
@@ -30,22 +58,12 @@ pub(crate) unsafe extern "C-unwind" fn log_saved_slot(data: *const ReplicationSl
             Err(error) => error!("cannot read {path}: {error}"),
         }
     }
-    let retained_lsn = match (data.restart_lsn, is_logical) {
-        _ if data.invalidated != RS_INVAL_NONE => None,
-        // The slot is about to reserve WAL, and is saved again only some time after that.
-        (0, true) => Some(get_insert_lsn()),
-        (0, false) => None,
-        (lsn, true) => Some(Lsn(lsn)),
-        // Physical consumers resume at the start of a segment.
-        (lsn, false) => Some(Lsn(lsn - lsn % WAL_SEGMENT_SIZE)),
-    };
-    let slot = StoredSlot {
+    StoredSlot {
         is_persistent: data.persistency == RS_PERSISTENT,
-        is_logical,
+        is_logical: data.database != InvalidOid,
         retained_lsn,
         files,
-    };
-    log_change(data, Some(slot));
+    }
 }
 
 #[pg_guard]
@@ -56,7 +74,8 @@ pub(crate) unsafe extern "C-unwind" fn log_dropped_slot(
     log_change(unsafe { &*data }, None);
 }
 
-fn log_change(data: &ReplicationSlotPersistentData, slot: Option<StoredSlot>) {
+/// Returns the end of the record.
+fn log_change(data: &ReplicationSlotPersistentData, slot: Option<StoredSlot>) -> Lsn {
     let name = name_data_to_str(&data.name).to_owned();
     // These records do not count toward backpressure, which would stop the consumer whose progress
     // frees the log's disks.
@@ -70,4 +89,5 @@ fn log_change(data: &ReplicationSlotPersistentData, slot: Option<StoredSlot>) {
     if data.persistency == RS_PERSISTENT {
         flush_through(lsn);
     }
+    lsn
 }
