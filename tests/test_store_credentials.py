@@ -5,17 +5,20 @@ import os
 import re
 import threading
 import tomllib
+from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import psycopg
 import pytest
 
-from harness.cluster import run_program
+from harness.cluster import run_program, wait_until
 from harness.hosts import prepare_deployment
 from harness.store_proxy import record_store_requests
 
 IDENTITY_TOKEN = "identity-token"
 SESSION_TOKEN = "session-token"
 EXPIRATION = "2099-01-01T00:00:00Z"
+IS_SERVICE_DOWN = threading.Event()
 
 
 @pytest.fixture(scope="module")
@@ -47,6 +50,8 @@ def service_url(store_config):
             self.send_credentials(f"WebIdentityToken={IDENTITY_TOKEN}" in self.path, body)
 
         def send_credentials(self, is_authorized, body):
+            if IS_SERVICE_DOWN.is_set():
+                return self.send_error(503)
             if not is_authorized:
                 return self.send_error(403)
             self.send_response_only(200)
@@ -120,3 +125,30 @@ def test_every_role_runs_with_a_container_role(store_config, select_source):
         deployment.run_command("flush", "--image")
         with deployment.connect("--reader", options="-c lakeshared.columnar=require") as reader:
             assert reader.execute("SELECT sum(id) FROM loans").fetchall() == [(500500,)]
+
+
+def test_standby_takes_over_with_its_credentials_while_their_service_is_down(
+    store_config, select_source
+):
+    select_source("container")
+    with prepare_deployment() as deployment, ExitStack() as stack:
+        options = [f"--{name}={store_config[name]}" for name in ["endpoint", "bucket"]]
+        deployment.write_config(*options, "--prefix=standby", "--environment-credentials", writer=2)
+        deployment.run_command("create")
+        for name in ["log1", "storage1", "scan1", "writer1"]:
+            deployment.start_node(name)
+        dsn = deployment.run_command("dsn")
+
+        def fetch_rows(statement):
+            with suppress(psycopg.OperationalError), psycopg.connect(dsn) as connection:
+                return connection.execute(statement).fetchall()
+
+        wait_until(lambda: fetch_rows("SELECT 1"), "writer1 answers")
+        with psycopg.connect(dsn) as connection:
+            connection.execute("CREATE UNLOGGED TABLE sessions AS SELECT 1")
+        deployment.start_node("writer2")
+        wait_until(lambda: "campaigning" in deployment.read_log("writer2"), "writer2 campaigns")
+        IS_SERVICE_DOWN.set()
+        stack.callback(IS_SERVICE_DOWN.clear)
+        deployment.stop_node("writer1")
+        assert wait_until(lambda: fetch_rows("TABLE sessions"), "writer2 answers") == [(1,)]

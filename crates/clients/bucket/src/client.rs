@@ -16,7 +16,7 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryCon
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
-use crate::credentials::add_credentials;
+use crate::credentials::build_with_credentials;
 use crate::responses::{ClassifyingClient, validate_content};
 use crate::retry::{Attempt, AttemptError};
 use crate::uplink::Uplink;
@@ -80,9 +80,7 @@ impl Bucket {
             // Without a bucket key, each request for a range also calls KMS, which has a quota.
             builder = (builder.with_sse_kms_encryption(&config.kms_key_id)).with_bucket_key(true);
         }
-        let store = add_credentials(builder, config, |name| std::env::var(name).ok())?
-            .build()
-            .map_err(|error| BucketError::Setup(error.to_string()))?;
+        let store = build_with_credentials(builder, config)?;
         let store = Arc::new(store);
         let mut bucket = Bucket::new(store.clone())?.with_prefix(&config.prefix);
         bucket.paginated_store = Some(store);

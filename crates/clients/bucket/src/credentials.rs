@@ -1,7 +1,10 @@
 //! Selects the source of S3 credentials.
 
+use std::collections::BTreeMap;
+use std::sync::{Mutex, PoisonError};
+
 use lakeshared_config::ObjectStoreConfig;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredentialProvider};
 
 use crate::BucketError;
 
@@ -25,9 +28,41 @@ const ENVIRONMENT_SOURCES: [(&[&str], &[&str]); 4] = [
     ),
 ];
 
+/// The settings that select a provider: `use_instance_role`, `region` and `proxy_url`.
+type ProviderKey = (bool, String, String);
+
+/// A provider caches its credentials, so a new client needs no request to their service.
+static PROVIDERS: Mutex<BTreeMap<ProviderKey, AwsCredentialProvider>> = Mutex::new(BTreeMap::new());
+
+/// Builds a client that shares temporary credentials with the other clients of this process.
+pub(crate) fn build_with_credentials(
+    builder: AmazonS3Builder,
+    config: &ObjectStoreConfig,
+) -> Result<AmazonS3, BucketError> {
+    let builder = add_credentials(builder, config, |name| std::env::var(name).ok())?;
+    let build_store = |builder: AmazonS3Builder| {
+        (builder.build()).map_err(|error| BucketError::Setup(error.to_string()))
+    };
+    if !config.use_instance_role && !config.use_environment_credentials {
+        return build_store(builder);
+    }
+    let key = (
+        config.use_instance_role,
+        config.region.clone(),
+        config.proxy_url.0.clone(),
+    );
+    let mut providers = PROVIDERS.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some(provider) = providers.get(&key) {
+        return build_store(builder.with_credentials(provider.clone()));
+    }
+    let store = build_store(builder)?;
+    providers.insert(key, store.credentials().clone());
+    Ok(store)
+}
+
 /// A builder without a complete source asks the instance metadata service, so this returns one only
 /// for `use_instance_role`.
-pub(crate) fn add_credentials(
+fn add_credentials(
     builder: AmazonS3Builder,
     config: &ObjectStoreConfig,
     read_variable: impl Fn(&str) -> Option<String>,
