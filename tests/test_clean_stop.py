@@ -15,7 +15,7 @@ from harness.cluster import get_program, list_paths, wait_until, watch_processes
 from harness.data_directory import create_data_directory
 from harness.store_proxy import record_store_requests
 from harness.suites import create_public_directory
-from harness.writer import get_active_writer, query_when_available
+from harness.writer import get_active_writer, pause_processes, query_when_available
 
 FAST_STORE = "--store-latency-ms=0..2"
 CREATE_SCRATCH = """
@@ -65,10 +65,14 @@ def test_unlogged_relations_survive_a_switchover_and_a_clean_stop(start_cluster)
         f"{standby_name} is a standby",
     )
     # The upload outlasts the lease, and the standby must still wait for it.
-    cluster.set_store_faults(block_uploads=True)
-    has_exited = watch_processes([unfinished.info.backend_pid])
-    os.kill(cluster.get_node(get_active_writer(cluster, unfinished)).pid, signal.SIGTERM)
-    wait_until(has_exited, "the shutdown begins")
+    # It is blocked during the shutdown, because an earlier outage would postpone the stop.
+    with closing(cluster.connect()) as observer, pause_processes([unfinished.info.backend_pid]):
+        has_begun = watch_processes([observer.info.backend_pid])
+        has_exited = watch_processes([unfinished.info.backend_pid])
+        os.kill(cluster.get_node(get_active_writer(cluster, unfinished)).pid, signal.SIGTERM)
+        wait_until(has_begun, "the shutdown begins")
+        cluster.set_store_faults(block_uploads=True)
+    wait_until(has_exited, "the last session has ended")
     time.sleep(3)
     cluster.set_store_faults()
     unfinished.close()

@@ -25,6 +25,10 @@ const MAX_DOUBLING_COUNT: u32 = 10;
 const RECOVERY_TIME: Duration = Duration::from_secs(10);
 /// Only a restart ends a backend that blocks the streamer, so this applies without a standby too.
 const BLOCKED_STREAMER_TIMEOUT: Duration = Duration::from_secs(60);
+/// A writer that has resigned keeps the lease for this long unless its clean stop begins.
+const STOP_START_TIMEOUT: Duration = Duration::from_secs(10);
+/// Replaces `IMPAIRMENT_TIMEOUT` during a clean stop, whose writes keep the disk busy.
+const STOP_IMPAIRMENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node that has resigned, or is not ready while another is, avoids elections for this long.
 const CAMPAIGN_DELAY: Duration = Duration::from_secs(5);
 
@@ -37,8 +41,8 @@ pub enum Phase {
     Fetching,
     /// PostgreSQL starts or runs.
     Running,
-    /// A clean stop, which has its own deadline, ends PostgreSQL and saves its files.
-    Stopping,
+    /// A clean stop ends PostgreSQL and saves its files. The term ends at `deadline` in any case.
+    Stopping { deadline: Duration },
 }
 
 /// What a writer node tells the others.
@@ -67,8 +71,10 @@ pub struct Observation<'a> {
     pub phase: Phase,
     /// The last report of this term's streamer, and the time of its arrival.
     pub streamer_report: Option<(StreamerReport, Duration)>,
-    /// The holder of the lease cannot use a shard, its disk or its start state.
+    /// The holder of the lease cannot use a shard or its start state.
     pub has_fault: bool,
+    /// Its disk or its postmaster is blocked, which also prevents a clean stop.
+    pub has_local_fault: bool,
     /// The checks of [`Decision::checks_readiness`] have just passed.
     pub is_ready: bool,
     /// The recent statuses of the other writer nodes.
@@ -83,16 +89,26 @@ pub enum Resignation {
     StartTimeout(Duration),
     #[error("the WAL streamer has been blocked for {BLOCKED_STREAMER_TIMEOUT:?}")]
     BlockedStreamer,
+    #[error("the clean stop did not finish in time")]
+    StopTimeout,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Decision {
     pub renews_lease: bool,
-    /// The node must end PostgreSQL, release the lease and return to [`Phase::Standby`].
+    /// The node must end PostgreSQL, release the lease and return to [`Phase::Standby`]. While
+    /// `renews_lease` is set too, it can do so by a clean stop.
     pub resignation: Option<Resignation>,
     pub delays_campaign: bool,
     pub checks_readiness: bool,
     pub status: WriterStatus,
+}
+
+impl Decision {
+    /// Returns whether all renewals and appends of the term must stop.
+    pub fn abandons_term(&self) -> bool {
+        self.resignation.is_some() && !self.renews_lease
+    }
 }
 
 /// For how long a condition has held without interruption.
@@ -118,7 +134,40 @@ struct TermState {
     blocked_timer: Timer,
     impairment_timer: Timer,
     successor_timer: Timer,
+    stop_start_timer: Timer,
+    stop_impairment_timer: Timer,
     resignation: Option<Resignation>,
+    /// Never reset, because an abandoned term cannot be resumed.
+    is_abandoned: bool,
+}
+
+impl TermState {
+    /// Returns whether a standby has been ready for long enough to replace the holder.
+    fn confirm_successor(
+        &mut self,
+        observation: &Observation<'_>,
+        is_impaired: bool,
+        step_duration: Duration,
+    ) -> bool {
+        let has_successor = is_impaired && observation.peer_statuses.contains(&WriterStatus::Ready);
+        self.successor_timer
+            .advance_if(has_successor, step_duration)
+            >= CONFIRMATION_TIME
+    }
+
+    /// For a holder that has resigned or is stopping.
+    fn build_final_decision(&self, is_impaired: bool) -> Decision {
+        Decision {
+            renews_lease: !self.is_abandoned,
+            resignation: self.resignation,
+            // Standbys keep checking their readiness, which selects the successor.
+            status: match (is_impaired || self.resignation.is_some()) && !self.is_abandoned {
+                true => WriterStatus::Impaired,
+                false => WriterStatus::Idle,
+            },
+            ..Decision::default()
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -140,15 +189,15 @@ impl LeaseOwner {
         let step_duration = now.saturating_sub(previous_time).min(MAX_STEP_DURATION);
         let decision = match observation.phase {
             Phase::Standby => self.decide_as_standby(observation, now),
-            _ if self.term.resignation.is_some() => Decision {
-                resignation: self.term.resignation,
-                ..Decision::default()
-            },
-            // A resignation would lose the unlogged relations.
-            Phase::Stopping => Decision {
-                renews_lease: true,
-                ..Decision::default()
-            },
+            _ if self.term.is_abandoned => self.term.build_final_decision(false),
+            Phase::Stopping { deadline } => {
+                self.decide_during_stop(observation, now >= deadline, step_duration)
+            }
+            _ if self.term.resignation.is_some() => {
+                let wait_time = self.term.stop_start_timer.advance_if(true, step_duration);
+                self.term.is_abandoned = wait_time >= STOP_START_TIMEOUT;
+                self.term.build_final_decision(true)
+            }
             Phase::Fetching | Phase::Running => {
                 self.decide_as_holder(observation, now, step_duration)
             }
@@ -190,6 +239,22 @@ impl LeaseOwner {
         }
     }
 
+    /// Abandoning the term loses the unlogged relations, so only the deadline and a lasting fault do.
+    fn decide_during_stop(
+        &mut self,
+        observation: &Observation<'_>,
+        is_overdue: bool,
+        step_duration: Duration,
+    ) -> Decision {
+        let (term, is_impaired) = (&mut self.term, observation.has_local_fault);
+        let impairment_time = (term.stop_impairment_timer).advance_if(is_impaired, step_duration);
+        let has_successor = term.confirm_successor(observation, is_impaired, step_duration);
+        if is_overdue || (has_successor && impairment_time >= STOP_IMPAIRMENT_TIMEOUT) {
+            (term.resignation, term.is_abandoned) = (Some(Resignation::StopTimeout), true);
+        }
+        term.build_final_decision(is_impaired)
+    }
+
     fn decide_as_holder(
         &mut self,
         observation: &Observation<'_>,
@@ -208,27 +273,31 @@ impl LeaseOwner {
         let previous_count = std::mem::replace(&mut term.progress_count, progress_count);
         let is_blocked = report.is_some() && progress_count == previous_count;
         let blocked_time = advance_timer(&mut term.blocked_timer, is_blocked);
-        let is_impaired = observation.has_fault
+        let is_server_impaired = observation.has_local_fault
             || blocked_time >= PROGRESS_TIMEOUT
-            || fetch_time >= FETCH_TIMEOUT * timeout_factor
             || report.is_some_and(|(report, _)| report.is_commit_stalled);
+        let is_impaired = observation.has_fault
+            || is_server_impaired
+            || fetch_time >= FETCH_TIMEOUT * timeout_factor;
         let impairment_time = advance_timer(&mut term.impairment_timer, is_impaired);
-        let has_successor = is_impaired && observation.peer_statuses.contains(&WriterStatus::Ready);
-        let successor_time = advance_timer(&mut term.successor_timer, has_successor);
+        let has_successor = term.confirm_successor(observation, is_impaired, step_duration);
 
         let impairment_timeout = IMPAIRMENT_TIMEOUT * timeout_factor;
-        term.resignation =
-            if impairment_time >= impairment_timeout && successor_time >= CONFIRMATION_TIME {
-                Some(Resignation::ReadyStandby(impairment_timeout))
-            } else if start_time >= START_TIMEOUT * timeout_factor {
-                Some(Resignation::StartTimeout(START_TIMEOUT * timeout_factor))
-            } else {
-                (blocked_time >= BLOCKED_STREAMER_TIMEOUT).then_some(Resignation::BlockedStreamer)
-            };
+        term.resignation = if impairment_time >= impairment_timeout && has_successor {
+            Some(Resignation::ReadyStandby(impairment_timeout))
+        } else if start_time >= START_TIMEOUT * timeout_factor {
+            Some(Resignation::StartTimeout(START_TIMEOUT * timeout_factor))
+        } else {
+            (blocked_time >= BLOCKED_STREAMER_TIMEOUT).then_some(Resignation::BlockedStreamer)
+        };
+        if term.resignation.is_some() {
+            // A server that lacks only storage can still shut down, and so keep its unlogged relations.
+            term.is_abandoned = is_server_impaired || report.is_none();
+            return term.build_final_decision(true);
+        }
         Decision {
-            renews_lease: term.resignation.is_none()
-                && report.is_none_or(|(_, arrival_time)| now < arrival_time + REPORT_TIMEOUT),
-            resignation: term.resignation,
+            renews_lease: report
+                .is_none_or(|(_, arrival_time)| now < arrival_time + REPORT_TIMEOUT),
             status: match report {
                 _ if is_impaired => WriterStatus::Impaired,
                 Some(_) => WriterStatus::Healthy,

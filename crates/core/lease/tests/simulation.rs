@@ -12,6 +12,8 @@ const SEED_COUNT: u64 = 100;
 const TICK: Duration = Duration::from_millis(100);
 const LEASE: Duration = Duration::from_secs(2);
 const FETCH_TIME: Duration = Duration::from_millis(500);
+const STOP_TIME: Duration = Duration::from_millis(300);
+const STOP_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_DELAY_TICKS: usize = 6;
 const STATUS_LOSS_RATE: f64 = 0.1;
 
@@ -25,6 +27,9 @@ enum Fault {
     StalledCommit,
     PausedStreamerProcess,
     PausedMachine,
+    /// A hung disk, or a postmaster that is paused or waits for its logger. The supervisor waits for
+    /// that process, so it neither changes the phase nor releases the lease.
+    BlockedServer,
 }
 
 #[derive(Default)]
@@ -71,6 +76,7 @@ struct World {
     holder: Option<usize>,
     lease_expiry: Duration,
     election_count: u32,
+    clean_stop_count: u32,
     start_duration: Duration,
 }
 
@@ -89,6 +95,7 @@ impl World {
             holder: None,
             lease_expiry: Duration::ZERO,
             election_count: 0,
+            clean_stop_count: 0,
             start_duration: Duration::from_secs(1),
         }
     }
@@ -112,8 +119,15 @@ impl World {
             .collect();
         statuses.remove(index);
         let node = &mut self.nodes[index];
-        if node.decision.resignation.is_some() {
-            self.holder.take_if(|holder| *holder == index);
+        if node.decision.resignation.is_some() && node.fault != Fault::BlockedServer {
+            if !node.decision.abandons_term() && node.phase == Phase::Running {
+                let deadline = self.now + STOP_TIMEOUT;
+                node.enter_phase(Phase::Stopping { deadline });
+            }
+            if node.decision.abandons_term() || node.phase_time >= STOP_TIME {
+                self.clean_stop_count += u32::from(!node.decision.abandons_term());
+                self.holder.take_if(|holder| *holder == index);
+            }
         }
         if self.holder != Some(index) {
             node.enter_phase(Phase::Standby);
@@ -123,7 +137,9 @@ impl World {
             phase: node.phase,
             streamer_report: node.report,
             has_fault: node.fault == Fault::NoStorage,
-            is_ready: node.decision.checks_readiness && node.fault != Fault::NoStorage,
+            has_local_fault: node.fault == Fault::BlockedServer,
+            is_ready: node.decision.checks_readiness
+                && ![Fault::NoStorage, Fault::BlockedServer].contains(&node.fault),
             peer_statuses: &statuses,
         };
         node.decision = node.owner.run_step(&observation, self.now);
@@ -133,14 +149,12 @@ impl World {
             node.delivered_status = status;
         }
         if node.decision.renews_lease {
-            assert_eq!(
-                (self.holder, node.decision.resignation),
-                (Some(index), None)
-            );
+            assert_eq!(self.holder, Some(index));
             self.lease_expiry = self.now + LEASE;
         }
         let is_lease_free = self.holder.is_none() || self.now >= self.lease_expiry;
-        if node.phase == Phase::Standby && !node.decision.delays_campaign && is_lease_free {
+        let can_campaign = node.phase == Phase::Standby && node.fault != Fault::BlockedServer;
+        if can_campaign && !node.decision.delays_campaign && is_lease_free {
             node.enter_phase(Phase::Fetching);
             (self.holder, self.lease_expiry) = (Some(index), self.now + LEASE);
             self.election_count += 1;
@@ -275,12 +289,55 @@ fn single_writer_keeps_its_term_unless_the_streamer_is_blocked_for_a_minute() {
 }
 
 #[test]
-fn clean_stop_keeps_the_lease_under_any_fault() {
+fn clean_stop_keeps_the_lease_until_its_deadline() {
     for (mut world, fault) in start_worlds().zip(&FAULTS[..4]) {
+        let deadline = world.now + STOP_TIMEOUT + TICK;
         let holder = world.get_holder();
-        (holder.phase, holder.fault) = (Phase::Stopping, *fault);
+        (holder.phase, holder.fault) = (Phase::Stopping { deadline }, *fault);
         world.run_seconds(300);
         assert_eq!(world.election_count, 1);
+        world.run_seconds(3);
+        assert_eq!(world.election_count, 2);
+    }
+}
+
+#[test]
+fn blocked_server_loses_the_lease_although_its_supervisor_releases_nothing() {
+    // The deadline of the clean stop, if one has begun, and the time until a standby commits.
+    for (stop_seconds, max_seconds) in [(None, 12), (Some(10), 15), (Some(300), 35)] {
+        for mut world in start_worlds() {
+            if let Some(seconds) = stop_seconds {
+                let deadline = world.now + Duration::from_secs(seconds);
+                world.get_holder().phase = Phase::Stopping { deadline };
+            }
+            world.get_holder().fault = Fault::BlockedServer;
+            world.run_seconds(max_seconds);
+            assert!(world.can_commit(), "{stop_seconds:?}");
+            assert_eq!(world.election_count, 2);
+        }
+    }
+}
+
+#[test]
+fn server_that_blocks_after_a_resignation_loses_the_lease() {
+    for mut world in start_worlds() {
+        world.get_holder().fault = Fault::NoStorage;
+        while world.get_holder().decision.resignation.is_none() {
+            world.run_tick();
+        }
+        world.get_holder().fault = Fault::BlockedServer;
+        world.run_seconds(15);
+        assert!(world.can_commit());
+    }
+}
+
+#[test]
+fn only_a_writer_that_lacks_storage_resigns_by_a_clean_stop() {
+    for (mut world, &fault) in start_worlds().zip(FAULTS.iter().cycle()) {
+        world.get_holder().fault = fault;
+        world.run_seconds(10);
+        assert!(world.can_commit());
+        assert_eq!(world.clean_stop_count, u32::from(fault == Fault::NoStorage));
     }
 }
 

@@ -4,45 +4,64 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use lakeshared_bucket::{Bucket, RetryPolicy};
-use lakeshared_config::{ClusterConfig, WriterSettings};
+use lakeshared_bucket::{Bucket, BucketError, RetryPolicy};
+use lakeshared_config::{ClusterConfig, NodeContext, WriterSettings};
 use lakeshared_log_client::{Leadership, LogRecord};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
 
-use crate::saved_files::{delete_saved_files, has_unlogged_relations, upload_saved_files};
+use crate::pending_upload::{record_pending_upload, remove_pending_upload};
+use crate::saved_files::{
+    check_upload, delete_saved_files, has_unlogged_relations, upload_saved_files,
+};
 use crate::stop_record::StopRecord;
 
 /// Replaces `writer.shutdown_timeout` if a failure would lose only statistics.
 const STATISTICS_TIMEOUT: Duration = Duration::from_secs(10);
+const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Limits each step of [`publish_log_end`].
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns the time by which a clean stop of the server in `data_directory` must have ended.
-pub(crate) fn compute_deadline(config: &ClusterConfig, data_directory: &Path) -> Instant {
-    let timeout = config.writer.shutdown_timeout;
-    // The listing can fail if the server removes a file meanwhile.
-    match has_unlogged_relations(data_directory) {
-        Ok(false) => Instant::now() + timeout.min(STATISTICS_TIMEOUT),
-        _ => Instant::now() + timeout,
+/// The listing can fail if the server removes a file meanwhile.
+pub(crate) fn can_have_unlogged_relations(data_directory: &Path) -> bool {
+    has_unlogged_relations(data_directory).unwrap_or(true)
+}
+
+/// Returns how long a clean stop of the server in `data_directory` may take.
+pub(crate) fn compute_timeout(config: &ClusterConfig, data_directory: &Path) -> Duration {
+    match can_have_unlogged_relations(data_directory) {
+        true => config.writer.shutdown_timeout,
+        false => config.writer.shutdown_timeout.min(STATISTICS_TIMEOUT),
     }
 }
 
-/// Saves the local files of a server that has shut down cleanly. No standby starts meanwhile.
+/// Fails unless the object store accepts saved files now.
+pub(crate) fn check_store(config: &ClusterConfig) -> Result<(), BucketError> {
+    let bucket = Bucket::connect(&config.object_store)?;
+    check_upload(&bucket.with_retry_policy(RetryPolicy {
+        deadline: Some(Instant::now() + STORE_CHECK_TIMEOUT),
+        ..RetryPolicy::default()
+    }))
+}
+
+/// Saves the local files of a server that has shut down cleanly. No standby starts meanwhile. After
+/// a failure, the node's next start repeats the upload.
 pub(crate) fn save_local_files(
-    config: &ClusterConfig,
+    node: &NodeContext,
     leadership: &Leadership,
     data_directory: &Path,
-    deadline: Instant,
+    retry_policy: RetryPolicy,
 ) -> anyhow::Result<()> {
     let lsn = read_shutdown_lsn(data_directory).context("PostgreSQL did not shut down cleanly")?;
-    let bucket = Bucket::connect(&config.object_store)?.with_retry_policy(RetryPolicy {
-        total_timeout: config.writer.shutdown_timeout,
-        deadline: Some(deadline),
-        ..RetryPolicy::default()
-    });
+    if can_have_unlogged_relations(data_directory)
+        && let Err(error) = record_pending_upload(node, data_directory, lsn)
+    {
+        tracing::warn!("a failed upload cannot be repeated at the next start: {error:#}");
+    }
+    let bucket = Bucket::connect(&node.config.object_store)?.with_retry_policy(retry_policy);
     let log_id = LogRecord::read(&bucket)?.log_id;
     upload_saved_files(&bucket, data_directory, log_id, lsn)?;
+    remove_pending_upload(node)?;
     ensure!(
         !leadership.has_successor(&bucket)?,
         "another writer started before the upload ended"

@@ -140,7 +140,13 @@ impl StartState {
                     report_failure();
                     wait_before_retry(error.root_cause());
                 }
-                Ok(_) if leadership.is_deposed() => {}
+                _ if leadership.is_deposed() => {}
+                // A successor deletes the saved files, possibly before this node notices the election.
+                Err(error) => match leadership.has_successor(&bucket) {
+                    Ok(true) => break,
+                    Ok(false) => return Err(error),
+                    Err(store_error) => wait_before_retry(&store_error),
+                },
                 result => return result.map(Some),
             }
         }

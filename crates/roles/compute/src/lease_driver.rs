@@ -4,18 +4,21 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakeshared_config::ClusterConfig;
+use lakeshared_config::NodeContext;
 use lakeshared_disk::DiskProbe;
 use lakeshared_lease::{Decision, LeaseOwner, Observation, Phase, WriterStatus};
 use lakeshared_log_client::{Leadership, RelayClient, read_boot_clock, spawn_without_signals};
 use parking_lot::Mutex;
 
+use crate::postmaster_probe::PostmasterProbe;
 use crate::writer_checks::{Check, Checker};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Each step allows renewals for this long, so that they also end if the thread stops.
 const RENEWAL_PERIOD: Duration = Duration::from_secs(5);
 const CAMPAIGN_POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A standby still counts for this long after its last status, which load can delay.
+const STANDBY_LIFETIME: Duration = Duration::from_secs(10);
 /// A test write that takes this long impairs a writer.
 const WRITER_DISK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Shorter, so that a standby on an equally busy disk is not ready.
@@ -24,6 +27,7 @@ const STANDBY_DISK_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct LeaseDriver {
     disk_probe: Arc<DiskProbe>,
     checker: Arc<Checker>,
+    server_address: String,
     state: Mutex<State>,
 }
 
@@ -33,26 +37,34 @@ struct State {
     phase: Phase,
     leadership: Option<Arc<Leadership>>,
     has_fetch_failed: bool,
+    /// Exists while the server should accept connections.
+    postmaster_probe: Option<Arc<PostmasterProbe>>,
     /// Of the last [`LeaseDriver::request_campaign`]. A node with a full disk makes no such call.
     campaign_time: Duration,
+    /// When another writer node last had a status.
+    peer_time: Option<Duration>,
     decision: Decision,
 }
 
 impl LeaseDriver {
     pub(crate) fn start(
-        config: &ClusterConfig,
+        node: &NodeContext,
         disk_probe: Arc<DiskProbe>,
     ) -> io::Result<Arc<LeaseDriver>> {
+        let config = &node.config;
         let driver = Arc::new(LeaseDriver {
             disk_probe,
             checker: Checker::start(config)?,
+            server_address: node.address.clone(),
             state: Mutex::new(State {
                 owner: LeaseOwner::default(),
                 exchange: RelayClient::new(config, WriterStatus::Idle),
                 phase: Phase::Standby,
                 leadership: None,
                 has_fetch_failed: false,
+                postmaster_probe: None,
                 campaign_time: Duration::ZERO,
+                peer_time: None,
                 decision: Decision::default(),
             }),
         });
@@ -101,10 +113,20 @@ impl LeaseDriver {
         let check_result = self.checker.poll_check(check);
         let lacks_storage = check_result == Some(false);
         let has_disk_failed = self.disk_probe.has_failed_or_exceeded(WRITER_DISK_TIMEOUT);
+        if state.phase != Phase::Running || streamer_report.is_none() {
+            state.postmaster_probe = None;
+        } else if state.postmaster_probe.is_none() {
+            state.postmaster_probe = PostmasterProbe::start(self.server_address.clone())
+                .inspect_err(|error| tracing::warn!(%error, "cannot probe the postmaster"))
+                .ok();
+        }
+        let is_postmaster_blocked =
+            (state.postmaster_probe.as_ref()).is_some_and(|probe| probe.has_timed_out());
         let observation = Observation {
             phase: state.phase,
             streamer_report,
-            has_fault: lacks_storage || has_disk_failed || state.has_fetch_failed,
+            has_fault: lacks_storage || state.has_fetch_failed,
+            has_local_fault: has_disk_failed || is_postmaster_blocked,
             is_ready: check_result == Some(true)
                 && now < state.campaign_time + CAMPAIGN_POLL_TIMEOUT
                 && !self.disk_probe.has_failed_or_exceeded(STANDBY_DISK_TIMEOUT),
@@ -112,6 +134,9 @@ impl LeaseDriver {
                 state.exchange.copy_peer_values().into_values().flatten(),
             ),
         };
+        if !observation.peer_statuses.is_empty() {
+            state.peer_time = Some(now);
+        }
         let decision = state.owner.run_step(&observation, now);
         let previous = std::mem::replace(&mut state.decision, decision);
         match decision.status {
@@ -119,6 +144,7 @@ impl LeaseDriver {
             WriterStatus::Impaired => tracing::warn!(
                 lacks_storage,
                 has_disk_failed,
+                is_postmaster_blocked,
                 "the writer makes no progress; asking for a standby"
             ),
             WriterStatus::Ready => tracing::info!("ready to replace the writer"),
@@ -128,17 +154,17 @@ impl LeaseDriver {
         if let Err(error) = state.exchange.update_threads() {
             tracing::warn!(%error, "cannot publish the writer's status");
         }
-        match (leadership, decision.resignation) {
-            (Some(term), Some(reason)) => {
-                if previous.resignation.is_none() {
-                    tracing::error!("{reason}; giving the lease up");
-                }
-                term.abandon_term();
-            }
-            (Some(term), None) => {
+        match leadership {
+            Some(term) if decision.abandons_term() => term.abandon_term(),
+            Some(term) => {
                 term.renew_lease_until(now + RENEWAL_PERIOD * decision.renews_lease.into());
             }
-            (None, _) => {}
+            None => {}
+        }
+        if let Some(reason) = decision.resignation
+            && decision.resignation != previous.resignation
+        {
+            tracing::error!("{reason}; giving the lease up");
         }
     }
 }
@@ -159,6 +185,16 @@ impl HeldTerm {
 
     pub(crate) fn has_resigned(&self) -> bool {
         self.driver.state.lock().decision.resignation.is_some()
+    }
+
+    /// Returns whether the lease is still kept, so that the server can shut down.
+    pub(crate) fn allows_clean_stop(&self) -> bool {
+        !self.driver.state.lock().decision.abandons_term()
+    }
+
+    pub(crate) fn has_standby(&self) -> bool {
+        let peer_time = self.driver.state.lock().peer_time;
+        peer_time.is_some_and(|time| read_boot_clock() < time + STANDBY_LIFETIME)
     }
 
     /// No process of PostgreSQL may still be running.

@@ -6,6 +6,8 @@ mod clean_stop;
 mod data_directory;
 mod initdb;
 mod lease_driver;
+mod pending_upload;
+mod postmaster_probe;
 mod proxy_drain;
 mod published_settings;
 mod saved_files;

@@ -115,7 +115,7 @@ fn format_name_suffix(log_id: u64, index: usize) -> String {
 /// Returns the files below `root/directory`, relative to `root`.
 fn list_files(root: &Path, directory: impl AsRef<Path>) -> anyhow::Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
-    for entry in WalkDir::new(root.join(directory)).follow_links(true) {
+    for entry in (WalkDir::new(root.join(directory)).follow_links(true)).sort_by_file_name() {
         let entry = entry?;
         if entry.file_type().is_file() {
             paths.push(entry.path().strip_prefix(root)?.to_owned());
@@ -197,6 +197,39 @@ fn read_extent(root: &Path, extent: &Extent) -> anyhow::Result<serde_bytes::Byte
     Ok(data.into())
 }
 
+fn read_part(root: &Path, parts: &[Vec<Extent>], lsn: Lsn, index: usize) -> anyhow::Result<Part> {
+    let mut extents = Vec::new();
+    for extent in &parts[index] {
+        let data = read_extent(root, extent)
+            .with_context(|| format!("cannot read {}", extent.path.display()))?;
+        extents.push((extent.clone(), data));
+    }
+    Ok(Part {
+        lsn,
+        index,
+        part_count: parts.len(),
+        unlogged_lsn: read_unlogged_lsn(root)?,
+        extents,
+    })
+}
+
+/// Returns a hash of everything that [`upload_saved_files`] would upload.
+pub(crate) fn compute_checksum(root: &Path, lsn: Lsn) -> anyhow::Result<[u8; blake3::OUT_LEN]> {
+    let parts = plan_parts(root)?;
+    let hash_part = |&index: &usize| {
+        let body = postcard::to_stdvec(&read_part(root, &parts, lsn, index)?)?;
+        anyhow::Ok(<[u8; blake3::OUT_LEN]>::from(blake3::hash(&body)))
+    };
+    let indexes = Vec::from_iter(0..parts.len());
+    let hashes = map_concurrently(&indexes, TRANSFER_THREAD_COUNT, hash_part)?;
+    Ok(blake3::hash(hashes.as_flattened()).into())
+}
+
+/// Uploads an empty object beside the saved files. The next writer deletes it.
+pub(crate) fn check_upload(bucket: &Bucket) -> Result<(), BucketError> {
+    bucket.put_object(&format_directory_name(Lsn::INVALID), Default::default())
+}
+
 /// Uploads the files of the data directory `root`, whose server shut down cleanly at `lsn`.
 pub fn upload_saved_files(
     bucket: &Bucket,
@@ -205,20 +238,8 @@ pub fn upload_saved_files(
     lsn: Lsn,
 ) -> anyhow::Result<()> {
     let parts = plan_parts(root)?;
-    let unlogged_lsn = read_unlogged_lsn(root)?;
     let upload_part = |&index: &usize| -> anyhow::Result<()> {
-        let mut part = Part {
-            lsn,
-            index,
-            part_count: parts.len(),
-            unlogged_lsn,
-            extents: Vec::new(),
-        };
-        for extent in &parts[index] {
-            let data = read_extent(root, extent)
-                .with_context(|| format!("cannot read {}", extent.path.display()))?;
-            part.extents.push((extent.clone(), data));
-        }
+        let part = read_part(root, &parts, lsn, index)?;
         Ok(bucket.put_object(
             &format_part_name(log_id, lsn, index),
             part.encode_object()?.into(),

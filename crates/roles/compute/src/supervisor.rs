@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use lakeshared_bucket::RetryPolicy;
 use lakeshared_config::{NodeContext, Role, Topology, WriterSettings};
 use lakeshared_disk::{DiskProbe, measure_disk_space};
 use lakeshared_lease::Phase;
-use lakeshared_log_client::{Leadership, announce_term};
+use lakeshared_log_client::{Leadership, announce_term, read_boot_clock};
 use lakeshared_writer_cache::StandbyCache;
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
@@ -25,6 +26,7 @@ use crate::data_directory::{
     write_configuration, write_topology,
 };
 use crate::lease_driver::{HeldTerm, LeaseDriver};
+use crate::pending_upload::{finish_pending_upload, has_pending_upload};
 use crate::proxy_drain::wait_for_proxies;
 use crate::published_settings::CurrentSettings;
 use crate::server::Server;
@@ -40,6 +42,9 @@ const READER_ARGUMENTS: [&str; 3] = [
 ];
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const TOPOLOGY_RETRY_DELAY: Duration = Duration::from_millis(500);
+const STORE_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A writer that has resigned retries each request of its upload for this long.
+const RESIGNATION_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node does not campaign with less free space, which is two WAL segments.
 const MIN_FREE_BYTES: u64 = 32 << 20;
 /// Long enough for a standby to win the election.
@@ -60,7 +65,7 @@ pub fn run_node(
     let stop_signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
     stop_signals.thread_block()?;
     let disk_probe = DiskProbe::start(&node.data_directory)?;
-    let start_driver = || LeaseDriver::start(&node.config, disk_probe.clone());
+    let start_driver = || LeaseDriver::start(node, disk_probe.clone());
     let supervisor = Supervisor {
         node,
         installation: Installation::locate(&node.data_directory)?,
@@ -106,6 +111,13 @@ struct Supervisor<'a> {
 
 impl Supervisor<'_> {
     fn run_server(&self) -> anyhow::Result<Outcome> {
+        if has_pending_upload(self.node) {
+            let path = self.data_directory.clone();
+            let upload = self.run_on_thread(move |node| finish_pending_upload(node, &path))?;
+            if upload.is_none() {
+                return Ok(Outcome::Stop);
+            }
+        }
         self.prepare_configuration()?;
         self.check_disk_space()?;
         if !self.can_write_to_disk()? {
@@ -133,7 +145,6 @@ impl Supervisor<'_> {
             return Err(error.context(format!("cannot build {}", self.data_directory.display())));
         }
         let leadership = term.as_ref().map(|term| term.leadership.clone());
-        let has_resigned = || term.as_ref().is_some_and(HeldTerm::has_resigned);
         if let Some(term) = &term {
             term.enter_phase(Phase::Running);
         }
@@ -147,7 +158,19 @@ impl Supervisor<'_> {
             .as_ref()
             .map(|term| term.get_handover().get_log_end());
         let mut is_reload_pending = false;
-        let exit_status = self.wait_until(|| {
+        let mut stop_delay = None;
+        let exit_status = loop {
+            let exit_status = server.get_exit_status()?;
+            if exit_status.is_some() || term.as_ref().is_some_and(HeldTerm::has_resigned) {
+                break exit_status;
+            }
+            if self.is_stop_requested()? {
+                let Some(term) = &term else { break None };
+                stop_delay.get_or_insert_with(|| term.leadership.delay_log_node_stops());
+                if !self.must_postpone_stop(term) {
+                    break None;
+                }
+            }
             self.forward_topology(&mut topology);
             is_reload_pending |= self.update_settings(&topology);
             // SIGHUP would end a postmaster that has not installed its handlers yet.
@@ -168,47 +191,52 @@ impl Supervisor<'_> {
             {
                 clean_stop::start_deleting_saved_files(&self.node.config, lsn);
             }
-            if has_resigned() {
-                server.kill_backends()?;
-                if start_lsn.is_some() {
-                    server.kill_postmaster()?;
-                }
-            }
             // An idle server would keep running, and refuse each connection with an error after which
             // clients try no other host.
             if self.disk_probe.has_failed_or_exceeded(HUNG_DISK_TIMEOUT) {
                 server.kill_postmaster()?;
             }
-            Ok(server.get_exit_status()?)
-        })?;
-        let stopping_term = (term.as_ref())
-            .filter(|_| !has_resigned() && exit_status.is_none_or(|status| status.success()));
-        let _stop_delay = stopping_term.map(|term| {
-            term.enter_phase(Phase::Stopping);
-            term.leadership.delay_log_node_stops()
+            std::thread::sleep(POLL_INTERVAL);
+        };
+        let has_resigned = term.as_ref().is_some_and(HeldTerm::has_resigned);
+        let stopping_term = term.as_ref().filter(|term| match has_resigned {
+            true => exit_status.is_none() && self.can_save_after_resignation(term),
+            false => exit_status.is_none_or(|status| status.success()),
         });
+        if let Some(term) = stopping_term {
+            stop_delay.get_or_insert_with(|| term.leadership.delay_log_node_stops());
+        }
         if exit_status.is_none()
+            && !has_resigned
             && let Err(error) = wait_for_proxies(self.node, &self.data_directory)
         {
             tracing::warn!("stopping while proxies can still have clients here: {error:#}");
         }
         if let Some(term) = stopping_term
-            && let Err(error) = self.stop_cleanly(&mut server, &term.leadership)
+            && let Err(error) = self.stop_cleanly(&mut server, term, has_resigned)
         {
-            tracing::error!("cannot keep unlogged relations and statistics: {error:#}");
+            tracing::error!("cannot save unlogged relations and statistics: {error:#}");
+        }
+        if let Some(term) = &term {
+            // From here on the lease expires, even if a blocked process never exits.
+            term.enter_phase(Phase::Standby);
+            term.leadership.abandon_term();
+            server.kill_backends()?;
+            if start_lsn.is_some() {
+                server.kill_postmaster()?;
+            }
         }
         server.stop()?;
-        let has_resigned = has_resigned();
         if let Some((term, leadership)) = term.zip(leadership) {
             term.release_lease();
             clean_stop::publish_log_end(&self.node.config, &leadership, &self.data_directory);
         }
-        let Some(status) = exit_status else {
+        if self.is_stop_requested()? {
             return Ok(Outcome::Stop);
-        };
-        if has_resigned {
-            return Ok(Outcome::Restart);
         }
+        let Some(status) = exit_status.filter(|_| !has_resigned) else {
+            return Ok(Outcome::Restart);
+        };
         let is_failed_start = start_lsn.is_some()
             && status.code().is_some()
             && start_time.elapsed() < MAX_FAILED_START_TIME;
@@ -296,19 +324,61 @@ impl Supervisor<'_> {
         Ok(self.has_stop_signal.get())
     }
 
+    /// A standby would start with empty unlogged relations unless they can be uploaded. Without a
+    /// standby, they are safe on this node's disk.
+    fn must_postpone_stop(&self, term: &HeldTerm) -> bool {
+        if term.has_standby()
+            && clean_stop::can_have_unlogged_relations(&self.data_directory)
+            && let Err(error) = clean_stop::check_store(&self.node.config)
+        {
+            tracing::warn!(%error, "postponing the stop until unlogged relations can be uploaded");
+            std::thread::sleep(STORE_RETRY_DELAY);
+            return true;
+        }
+        false
+    }
+
+    /// Statistics alone do not justify a later failover.
+    fn can_save_after_resignation(&self, term: &HeldTerm) -> bool {
+        term.allows_clean_stop()
+            && clean_stop::can_have_unlogged_relations(&self.data_directory)
+            && clean_stop::check_store(&self.node.config).is_ok()
+    }
+
     /// Shuts a writer's server down if it still runs, and saves its local files.
-    fn stop_cleanly(&self, server: &mut Server, leadership: &Leadership) -> anyhow::Result<()> {
+    fn stop_cleanly(
+        &self,
+        server: &mut Server,
+        term: &HeldTerm,
+        has_resigned: bool,
+    ) -> anyhow::Result<()> {
         let (config, path) = (&self.node.config, &self.data_directory);
-        let deadline = clean_stop::compute_deadline(config, path);
+        let (start_time, boot_time) = (Instant::now(), read_boot_clock());
+        let set_deadline = || {
+            let timeout = clean_stop::compute_timeout(config, path);
+            let deadline = boot_time + timeout;
+            term.enter_phase(Phase::Stopping { deadline });
+            start_time + timeout
+        };
+        set_deadline();
         while server.get_exit_status()?.is_none() {
-            ensure!(Instant::now() < deadline, "PostgreSQL's shutdown timed out");
+            ensure!(term.allows_clean_stop(), "PostgreSQL's shutdown timed out");
             // A starting server has no streamer yet, which the last checkpoint needs.
             if clean_stop::has_extended_log(path) {
                 server.request_shutdown()?;
             }
             std::thread::sleep(POLL_INTERVAL);
         }
-        clean_stop::save_local_files(config, leadership, path, deadline)
+        let retry_policy = RetryPolicy {
+            total_timeout: match has_resigned {
+                true => RESIGNATION_UPLOAD_TIMEOUT,
+                false => config.writer.shutdown_timeout,
+            },
+            // A session can have created the first unlogged relation just before the shutdown.
+            deadline: Some(set_deadline()),
+            ..RetryPolicy::default()
+        };
+        clean_stop::save_local_files(self.node, &term.leadership, path, retry_policy)
     }
 
     /// Returns whether the postmaster has loaded its libraries and opened its port.

@@ -52,7 +52,8 @@ pub fn run_node(context: &NodeContext) -> anyhow::Result<()> {
     let (error_sender, error_receiver) = crossbeam_channel::bounded(1);
     let node = Arc::new(open_node(context, error_sender)?);
     let node = opened_node.get_or_init(|| node);
-    tracing::info!(status = ?node.get_status(), "opened the log");
+    let status = node.get_status()?;
+    tracing::info!(?status, "opened the log");
 
     node.start_thread("catch-up", |node| catch_up::run_catch_up(&node))?;
     node.start_thread("repair", |node| repair::run_repair(&node))?;

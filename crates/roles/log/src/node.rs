@@ -1,18 +1,19 @@
 //! The state that a log node's threads share.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use crossbeam_channel::Sender;
-use lakeshared_bucket::{Bucket, BucketError};
+use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_consensus::{Acceptor, AcceptorError, LogStorage, SharedLease};
 use lakeshared_log_client::{Heartbeat, LogNode, LogRecord, NodeStatus, Relay, WriterStatus};
 use lakeshared_types::Lsn;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::disk::{DiskError, DiskLog, LogView};
 use crate::record_index::RecordIndex;
@@ -21,6 +22,10 @@ use crate::subscription_limit::SubscriptionLimit;
 use crate::unfair_mutex::UnfairMutex;
 
 pub(crate) type NodeError = AcceptorError<DiskError>;
+pub(crate) type AcceptorGuard<'a> = MutexGuard<'a, Acceptor<DiskLog, SharedLease>>;
+
+/// Clients reconnect while a hung disk blocks the acceptor, and each session has a thread and buffers.
+const ACCEPTOR_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Lock order: `status_lock`, `acceptor`, then `view`.
 pub(crate) struct Node {
@@ -55,6 +60,17 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// Locks the acceptor for a client's request that arrived at `request_time`.
+    pub(crate) fn lock_acceptor(&self, request_time: Instant) -> io::Result<AcceptorGuard<'_>> {
+        let guard = self
+            .acceptor
+            .try_lock_until(request_time + ACCEPTOR_TIMEOUT);
+        guard.ok_or_else(|| {
+            let message = format!("a write to the disk has taken over {ACCEPTOR_TIMEOUT:?}");
+            io::Error::new(io::ErrorKind::TimedOut, message)
+        })
+    }
+
     /// Passes the acceptor's commit LSN and announcement to subscribers.
     pub(crate) fn publish_progress(
         &self,
@@ -93,7 +109,8 @@ impl Node {
         }
     }
 
-    pub(crate) fn get_status(&self) -> NodeStatus {
+    pub(crate) fn get_status(&self) -> io::Result<NodeStatus> {
+        let request_time = Instant::now();
         // Waiting for `view` while holding `acceptor` would delay commits.
         let state = self.view.state.lock();
         let corrupt_segment_count = state.corrupt_segments.len();
@@ -107,10 +124,10 @@ impl Node {
             .iter()
             .all(|member| member.name != self.name);
         let _status_guard = self.status_lock.lock();
-        let acceptor = self.acceptor.lock();
+        let acceptor = self.lock_acceptor(request_time)?;
         let available_bytes =
             (acceptor.get_storage().get_free_bytes()).saturating_sub(reserve_bytes);
-        NodeStatus {
+        Ok(NodeStatus {
             term: acceptor.get_ballot().term,
             generation: acceptor.get_membership().generation,
             start_lsn: acceptor.get_storage().get_start_lsn(),
@@ -123,13 +140,13 @@ impl Node {
             corrupt_segment_count,
             is_disk_full: is_disk_full || available_bytes == 0,
             available_bytes,
-        }
+        })
     }
 
-    pub(crate) fn reload_registry(&self) -> Result<(), BucketError> {
+    pub(crate) fn reload_registry(&self) -> anyhow::Result<()> {
         let record = LogRecord::read(&self.bucket)?;
         let members = record.list_members();
-        let mut acceptor = self.acceptor.lock();
+        let mut acceptor = self.lock_acceptor(Instant::now())?;
         if record.registry.membership.generation >= acceptor.get_membership().generation {
             *self.members.lock() = members;
             acceptor.observe_registry(record.registry);

@@ -13,8 +13,8 @@ use lakeshared_types::Lsn;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use crate::disk::{LogReader, ReadError};
-use crate::node::{Node, NodeError};
-use crate::stop_order::{get_stop_status, serve_stop_delay};
+use crate::node::{AcceptorGuard, Node, NodeError};
+use crate::stop_order::{count_writer_node, get_stop_status, serve_stop_delay};
 use crate::subscription::serve_subscription;
 
 /// A client that neither sends nor receives for this long is disconnected, which frees its thread.
@@ -42,14 +42,14 @@ pub(crate) fn serve_session(node: &Node, mut connection: Connection) -> Result<(
             filter,
         } => serve_subscription(node, connection, start_lsn, min_interval, filter),
         Purpose::RenewLease => serve_renewals(node, connection),
-        Purpose::ExchangeStatuses => node
-            .status_relay
-            .serve_connection(connection, CLIENT_TIMEOUT),
+        Purpose::ExchangeStatuses => count_writer_node(node, || {
+            (node.status_relay).serve_connection(connection, CLIENT_TIMEOUT)
+        }),
         Purpose::ExchangeHeartbeats => node
             .heartbeat_relay
             .serve_connection(connection, CLIENT_TIMEOUT),
         Purpose::Fetch => serve_fetches(node, connection),
-        Purpose::Status => connection.sender.send(&node.get_status()),
+        Purpose::Status => connection.sender.send(&node.get_status()?),
         Purpose::StopStatus => connection.sender.send(&get_stop_status(node)),
         Purpose::DelayStop => {
             serve_stop_delay(node, connection);
@@ -57,7 +57,7 @@ pub(crate) fn serve_session(node: &Node, mut connection: Connection) -> Result<(
         }
         Purpose::ReloadRegistry => {
             node.reload_registry().map_err(io::Error::other)?;
-            connection.sender.send(&node.get_status())
+            connection.sender.send(&node.get_status()?)
         }
     }
 }
@@ -70,7 +70,8 @@ fn serve_proposer(node: &Node, mut connection: Connection) -> Result<(), NetErro
     let mut busy_poll = BusyPoll::new(node.config.log.busy_poll, get_cpu_count());
     loop {
         let requests = receive_group(&mut connection, &mut busy_poll)?;
-        match apply_requests(node, requests) {
+        let acceptor = node.lock_acceptor(Instant::now())?;
+        match apply_requests(node, acceptor, requests) {
             Ok(replies) => {
                 for reply in &replies {
                     connection.sender.enqueue(reply)?;
@@ -129,13 +130,16 @@ fn is_readable(connection: &Connection) -> bool {
     poll(&mut descriptors, PollTimeout::ZERO) == Ok(1)
 }
 
-fn apply_requests(node: &Node, requests: Vec<Request>) -> Result<Vec<Reply>, NodeError> {
+fn apply_requests(
+    node: &Node,
+    mut acceptor: AcceptorGuard<'_>,
+    requests: Vec<Request>,
+) -> Result<Vec<Reply>, NodeError> {
     let request_count = requests.len();
     let is_leased =
         |request: &Request| matches!(request, Request::Append(append) if append.has_lease);
     let has_lease = requests.iter().any(is_leased);
     let mut replies = Vec::new();
-    let mut acceptor = node.acceptor.lock();
     acceptor.raise_required_lsn(node.get_required_lsn());
     let now = read_boot_clock();
     for request in requests {

@@ -13,6 +13,8 @@ use crate::node::Node;
 pub(crate) struct StopState {
     has_stop_signal: bool,
     stopping_writer_count: usize,
+    /// The connected writer nodes, including standbys.
+    writer_node_count: usize,
     /// When the last clean stop of a writer ended.
     writer_stop_time: Option<Instant>,
 }
@@ -25,14 +27,25 @@ pub(crate) fn serve_stop_delay(node: &Node, mut connection: Connection) {
     state.writer_stop_time = Some(Instant::now());
 }
 
+/// Runs `serve_session` for the session that each writer node keeps open.
+pub(crate) fn count_writer_node<T>(node: &Node, serve_session: impl FnOnce() -> T) -> T {
+    node.stop_state.lock().writer_node_count += 1;
+    let result = serve_session();
+    node.stop_state.lock().writer_node_count -= 1;
+    result
+}
+
 pub(crate) fn get_stop_status(node: &Node) -> StopStatus {
     let contact_time = node.view.state.lock().writer_contact_time;
     let state = node.stop_state.lock();
     let has_writer = contact_time > state.writer_stop_time
         && contact_time.is_some_and(|time| time.elapsed() < node.config.log.lease);
+    // A standby takes over after a writer's stop, and its own stop can follow.
+    let has_successor = state.writer_node_count > 0
+        && (state.writer_stop_time).is_some_and(|time| time.elapsed() < STOP_SIGNAL_SKEW);
     StopStatus {
         has_stop_signal: state.has_stop_signal,
-        writer: match (state.stopping_writer_count, has_writer) {
+        writer: match (state.stopping_writer_count, has_writer || has_successor) {
             (0, false) => WriterDependency::None,
             (0, true) => WriterDependency::Running,
             _ => WriterDependency::Stopping,

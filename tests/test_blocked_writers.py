@@ -1,0 +1,88 @@
+"""A blocked postmaster, disk or logger does not keep a writer's lease."""
+
+import os
+import signal
+import subprocess
+from contextlib import ExitStack, suppress
+
+import psycopg
+from psycopg.conninfo import make_conninfo
+
+from harness.cluster import get_program, wait_until
+from harness.writer import (
+    block_disk_probe,
+    list_postgres_pids,
+    pause_processes,
+    query_when_available,
+)
+
+OPTIONS = ["--store-latency-ms=0..2", "--standby-writers=1"]
+
+
+def start_standby(cluster):
+    query_when_available(cluster, "SELECT pg_current_xact_id()")
+    cluster.start_node("writer2")
+
+
+def wait_for_standby_commit(cluster):
+    host, port = cluster.get_node("writer2").address.split(":")
+    dsn = make_conninfo(cluster.dsn, host=host, port=port)
+
+    def try_commit():
+        with suppress(psycopg.OperationalError), psycopg.connect(dsn) as connection:
+            return connection.execute("SELECT pg_current_xact_id()").fetchone()
+
+    wait_until(try_commit, "writer2 commits", 90)
+
+
+def test_standby_replaces_a_writer_whose_postmaster_is_paused(start_cluster):
+    cluster = start_cluster(*OPTIONS)
+    cluster.kill_nodes("writer2")
+    start_standby(cluster)
+    with pause_processes(list_postgres_pids(cluster, "writer1")[:1]):
+        wait_for_standby_commit(cluster)
+
+
+def test_stop_that_waits_for_a_blocked_postmaster_loses_the_lease(start_cluster):
+    cluster = start_cluster(*OPTIONS)
+    cluster.kill_nodes("writer2")
+    rules_path = cluster.get_node("writer1").data_directory / "pgdata" / "pg_ident.conf"
+    start_standby(cluster)
+    # A postmaster that opens a FIFO without a writer handles no signal, as on a hung disk.
+    postmaster_pid = list_postgres_pids(cluster, "writer1")[0]
+    rules_path.unlink()
+    os.mkfifo(rules_path)
+    rules_path.chmod(0o666)
+    try:
+        cluster.query("SELECT pg_reload_conf()")
+        os.kill(cluster.get_node("writer1").pid, signal.SIGTERM)
+        wait_for_standby_commit(cluster)
+    finally:
+        with suppress(ProcessLookupError):
+            os.kill(postmaster_pid, signal.SIGKILL)
+
+
+def test_writer_with_blocked_standard_error_resigns(start_cluster):
+    cluster = start_cluster(*OPTIONS)
+    cluster.kill_nodes("writer1", "writer2")
+    directory = cluster.get_node("writer1").data_directory
+    command = [get_program("lakeshared"), "node", "writer1", f"--config={cluster.config_path}"]
+    with ExitStack() as stack:
+        log_file = stack.enter_context((cluster.directory / "logs" / "writer1.log").open("ab"))
+        collector = stack.enter_context(
+            subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=log_file)
+        )
+        stack.callback(collector.kill)
+        writer = stack.enter_context(
+            subprocess.Popen([*command, f"--data-dir={directory}"], stderr=collector.stdin)
+        )
+        stack.callback(writer.kill)
+        start_standby(cluster)
+        stack.enter_context(pause_processes([collector.pid]))
+        pipe = os.open(f"/proc/{writer.pid}/fd/2", os.O_WRONLY | os.O_NONBLOCK)
+        stack.callback(os.close, pipe)
+        with suppress(BlockingIOError):
+            while True:
+                os.write(pipe, b"\n")
+        with block_disk_probe(directory):
+            wait_for_standby_commit(cluster)
