@@ -1,0 +1,104 @@
+"""One session's load, history or failure does not take resources that other sessions need."""
+
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import psycopg
+import pytest
+
+from bench.measurement import read_cpu_seconds
+from harness.cluster import wait_until
+from harness.writer import pause_processes, query_when_available
+
+
+@pytest.mark.xfail(reason="a scan node stores and encodes every NULL", strict=False)
+def test_scan_node_ingests_a_wide_table_as_fast_as_the_writer_loads_it(start_cluster):
+    cluster = start_cluster("--scan-nodes=1")
+    columns = ", ".join(f"feature_{index} bigint" for index in range(1000))
+    cluster.query(f"CREATE TABLE events (); CREATE TABLE features (id int, {columns})")
+    with cluster.connect(columnar="require") as connection:
+        pids = [cluster.get_node("scan1").pid, connection.info.backend_pid]
+        start_times = [read_cpu_seconds([pid]) for pid in pids]
+        connection.execute("INSERT INTO features (id) SELECT generate_series(1, 200000)")
+        connection.execute("SELECT count(*) FROM events")
+        scan_seconds, writer_seconds = (
+            read_cpu_seconds([pid]) - start for pid, start in zip(pids, start_times, strict=True)
+        )
+    assert scan_seconds < writer_seconds
+
+
+@pytest.mark.xfail(reason="an index scan reads each dead version's page by itself", strict=False)
+def test_lookup_of_a_hot_row_in_the_past_takes_few_round_trips(start_cluster):
+    cluster = start_cluster("--readers=1", "--scan-nodes=1", "--set=autovacuum=off")
+    cluster.query("CREATE TABLE loans (id int PRIMARY KEY, balance bigint, terms text)")
+    cluster.query("INSERT INTO loans SELECT generate_series(1, 8000), 0, repeat('x', 1760)")
+    cluster.query("DELETE FROM loans WHERE (ctid::text::point)[0]::int % 17 = 1")
+    cluster.query("VACUUM ANALYZE loans")
+    with cluster.connect() as report, cluster.connect_to_reader() as reader:
+        report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        cluster.query("""DO $$ BEGIN FOR number IN 1..460 LOOP
+            UPDATE loans SET balance = balance - 1 WHERE id = 1; COMMIT;
+        END LOOP; END $$""")
+        [(lsn,)] = cluster.query("SELECT lakeshared.snapshot_lsn()")
+        reader.execute(f"SET lakeshared.as_of = '{lsn}'; SELECT FROM loans WHERE id = 7999")
+        [(start_count,)] = reader.execute("SHOW lakeshared.storage_round_trips")
+        assert reader.execute("SELECT balance FROM loans WHERE id = 1").fetchall() == [(-460,)]
+        [(end_count,)] = reader.execute("SHOW lakeshared.storage_round_trips")
+    assert int(end_count) - int(start_count) < 20
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+@pytest.mark.xfail(reason="temporary tables have no quota", strict=False)
+def test_temporary_table_that_fills_the_disk_ends_no_other_session(start_cluster):
+    cluster = start_cluster("--readers=1", "--scan-nodes=1")
+    cluster.query("CREATE TABLE events ()")
+    directory = cluster.get_node("reader1").data_directory
+    cluster.kill_nodes("reader1")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", directory], check=True)
+    try:
+        cluster.start()
+        with cluster.connect_to_reader() as analyst, cluster.connect_to_reader() as other:
+            analyst.execute("CREATE TEMP TABLE scratch (note text)")
+            with pytest.raises(psycopg.errors.DiskFull):
+                analyst.execute(
+                    "INSERT INTO scratch SELECT repeat('x', 1000) FROM generate_series(1, 1000), "
+                    "generate_series(1, 200) other"
+                )
+            cluster.query("""DO $$ BEGIN FOR number IN 1..150000 LOOP
+                BEGIN INSERT INTO events DEFAULT VALUES; EXCEPTION WHEN data_exception THEN END;
+            END LOOP; END $$""")
+            assert other.execute("SELECT 1").fetchall() == [(1,)]
+    finally:
+        cluster.kill_nodes("reader1")
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.mark.xfail(reason="the cleanup needs a page that storage does not serve", strict=False)
+def test_database_copy_that_fails_in_a_storage_outage_is_removed(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--set=shared_buffers=16MB",
+        "--config=storage.request_timeout=3s",
+        "--config=repair.enabled=false",
+    )
+    cluster.query("CREATE EXTENSION pg_buffercache")
+    cluster.query("CREATE DATABASE source")
+    with cluster.connect("source") as connection:
+        connection.execute("CREATE TABLE payments AS SELECT generate_series(1, 2500000)")
+    pids = [node.pid for node in cluster.list_nodes("storage")]
+    with cluster.connect() as observer, ThreadPoolExecutor() as executor:
+        creation = executor.submit(cluster.query, "CREATE DATABASE copy TEMPLATE source OID 77777")
+        has_begun = "SELECT pg_database_size(77777::oid) > 20e6"
+        wait_until(lambda: observer.execute(has_begun).fetchone()[0], "the copy has begun")
+        # The file of `pg_tablespace`.
+        observer.execute(
+            "SELECT pg_buffercache_evict(bufferid) FROM pg_buffercache WHERE relfilenode = 1213"
+        )
+        with pause_processes(pids), suppress(psycopg.errors.IoError):
+            creation.result(120)
+    cluster.kill_nodes("writer1")
+    cluster.start()
+    sql = "SELECT pg_tablespace_size('pg_default') - sum(pg_database_size(oid)) FROM pg_database"
+    assert query_when_available(cluster, sql)[0][0] < 1 << 20
