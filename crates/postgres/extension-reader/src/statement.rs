@@ -521,9 +521,9 @@ pub(crate) extern "C-unwind" fn get_snapshot_lsn() -> XLogRecPtr {
 pub(crate) fn use_imported_view(lsn: Lsn, is_earlier: bool) {
     VIEW_AS_OF.set(settings::get_as_of().filter(|_| resolve_as_of() == Some(lsn)));
     IS_VIEW_EARLIER.set(is_earlier);
+    view::hold_imported_history(lsn);
     if !is_earlier {
         current_privileges::revoke_privileges();
-        view::hold_earlier_history(lsn);
         view::move_view(lsn);
     }
     // In a procedure, queries follow without another top-level statement.

@@ -26,6 +26,8 @@ thread_local! {
     static HELD_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
     /// The value of this backend's archive slot.
     static ARCHIVE_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
+    /// The held LSN of an imported snapshot, which can be older than retention.
+    static IMPORTED_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
     /// Set while the archive slot is kept only for later statements of the transaction.
     static IS_HOLD_SUSPENDED: Cell<bool> = const { Cell::new(false) };
     /// Set if an error interrupted a move, after which caches can hold entries of either LSN.
@@ -97,24 +99,37 @@ pub(crate) fn report_expired_lsn(lsn: Lsn, oldest_lsn: Lsn) -> ! {
 /// Like [`hold_history`], for an LSN that the user selected. Retention can be about to end there,
 /// so it also waits until the reader's pin protects `lsn`.
 pub(crate) fn hold_earlier_history(lsn: Lsn) {
+    hold_and_pin_history(lsn, IMPORTED_LSN.get() == Some(lsn));
+}
+
+/// Like [`hold_earlier_history`], for the snapshot of an open transaction. Its reader's pin has kept
+/// `lsn`, so this reader's pin takes over even if it is below the retention horizon.
+pub(crate) fn hold_imported_history(lsn: Lsn) {
+    hold_and_pin_history(lsn, true);
+    IMPORTED_LSN.set(Some(lsn));
+}
+
+fn hold_and_pin_history(lsn: Lsn, is_imported: bool) {
     let (positions, previous_lsn) = (get_shared().positions, HELD_LSN.get());
     if lsn < positions.min_client_lsn.get_lsn() {
         report_expired_lsn(lsn, positions.min_client_lsn.get_lsn());
     }
     let horizon = archive::get_known_horizon();
-    if lsn < horizon.min(positions.protected_lsn.get_lsn()) && !archive::is_snapshot_lsn(lsn) {
+    let is_expired =
+        |oldest_lsn| lsn < oldest_lsn && !is_imported && !archive::is_snapshot_lsn(lsn);
+    if is_expired(horizon.min(positions.protected_lsn.get_lsn())) {
         report_expired_lsn(lsn, horizon);
     }
     let previous_archive_lsn = ARCHIVE_LSN.get();
     hold_history(lsn);
     let is_snapshot = is_archived(lsn) && archive::open_lsn(lsn);
-    if !is_snapshot && lsn < positions.protected_lsn.get_lsn() {
+    if !is_snapshot && lsn < positions.protected_lsn.get_lsn() && IMPORTED_LSN.get() != Some(lsn) {
         let is_answered = positions.pin_requests.send_request();
         freshness::wait_for_progress(Instant::now(), is_answered, || {
             format!("it cannot pin LSN {lsn} in the object store")
         });
         let protected_lsn = positions.protected_lsn.get_lsn();
-        if lsn < protected_lsn && !archive::is_snapshot_lsn(lsn) {
+        if is_expired(protected_lsn) {
             set_hold(previous_lsn);
             set_archive_hold(previous_archive_lsn);
             report_expired_lsn(lsn, protected_lsn);
@@ -143,6 +158,7 @@ pub(crate) fn suspend_hold() {
 }
 
 pub(crate) fn release_hold() {
+    IMPORTED_LSN.set(None);
     set_archive_hold(None);
     set_hold(None);
 }
