@@ -7,9 +7,9 @@
 **Cause.** The second request skips the number of returned rows. The first was sorted only if the extension expected it to stream. The coordinator also streamed
 right joins, and aggregations by a unique key.
 
-**Fix.** Every request with a missing constant is sorted. The executor records its order, masks and settings, and resumes only with equal ones. Reading found two
+**Fix.** Every request with a missing constant is sorted. The executor records its order and masks, and resumes only with equal ones. Reading found two
 more ways to differ. A late constant could prune partitions, which can change the choice among ties, so it no longer does. A cursor's session could change `TimeZone` between fetches,
-which is now an error.
+so the new request is translated with the first one's settings. The first fix made that an error, and a tester (a model) showed that it failed a loop which sets `search_path`.
 
 The disagreement also left late errors unmasked. Operators above a right or full join now get masks, and the coordinator completes every aggregation before its first row.
 

@@ -94,14 +94,15 @@ def test_a_late_row_that_needs_a_constant_repeats_no_row(session, template):
         assert_rows_of_pages(session, template.format(constant))
 
 
-def test_a_cursor_does_not_resume_with_other_settings(session):
+def test_a_cursor_resumes_with_the_settings_of_its_first_row(session):
     sql = """SELECT id FROM loans WHERE coalesce(credit_limit, get_limit()) > 0
         AND (opened_at::date = '2020-01-01' OR id % 2 = 0)"""
     with session.transaction(force_rollback=True):
         session.execute(f"""SET LOCAL lakeshared.columnar = require; SET LOCAL TimeZone = UTC;
             DECLARE ids NO SCROLL CURSOR FOR {sql}; FETCH ids; SET LOCAL TimeZone = 'Asia/Tokyo'""")
-        with pytest.raises(psycopg.errors.FeatureNotSupported, match="cannot resume"):
-            session.execute("MOVE ALL ids")
+        session.execute("SET LOCAL search_path = pg_catalog")
+        assert session.execute("MOVE ALL ids").statusmessage == "MOVE 299999"
+        assert session.execute("SHOW TimeZone").fetchall() == [("Asia/Tokyo",)]
 
 
 @pytest.mark.parametrize(
@@ -127,6 +128,28 @@ def test_an_excluded_row_raises_no_error(session, template):
     session.execute("""SET max_parallel_workers_per_gather = 0; SET enable_indexscan = off;
         SET synchronize_seqscans = off""")
     assert_rows_of_pages(session, template.format("divisor"), template.format("1"))
+
+
+@pytest.mark.parametrize(
+    "table",
+    ["loans", pytest.param("dealers", marks=pytest.mark.xfail(reason="its key is not unique"))],
+)
+def test_a_skipped_exists_raises_no_error_of_its_condition(session, table):
+    sql = f"""SELECT count(*) FROM loans l WHERE id BETWEEN 9900 AND 10100 AND (divisor = 0
+        OR EXISTS (SELECT FROM {table} o
+            WHERE o.id = l.dealer_id AND o.id / l.divisor > l.balance))"""
+    assert_rows_of_pages(session, sql)
+
+
+def test_a_row_with_two_failing_pairs_is_not_counted_twice(session):
+    sql = """SELECT count(*), count(CASE WHEN d.id <> 7 THEN matched.id END)
+        FROM dealers d LEFT JOIN (
+            SELECT id FROM loans l WHERE id < 50 AND EXISTS (SELECT FROM loans o
+                WHERE o.dealer_id = l.id AND o.id / {} > 0)
+        ) matched USING (id)"""
+    outcome = get_outcome(session, sql.format("(l.id - 7)"), set())
+    expected = get_outcome(session, sql.format("nullif(l.id - 7, 0)"), set())
+    assert outcome == expected or outcome.sqlstate == "22012"
 
 
 def test_a_row_that_the_transaction_deleted_needs_no_constant(session):

@@ -68,6 +68,10 @@ pub fn define_role_settings(node: &'static NodeContext) {
     }
 }
 
+pub fn has_memory_limit() -> bool {
+    MEMORY_LIMIT_MIB.get() != 0
+}
+
 /// Returns the origin of a new scan.
 pub fn create_origin() -> QueryOrigin {
     let node = NODE.get().expect("the settings are defined");

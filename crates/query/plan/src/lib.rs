@@ -45,8 +45,8 @@ pub use postgres_function::{
     ProgramBody,
 };
 pub use protocol::{
-    CacheUse, DatumColumn, Query, ResultBatch, SCAN_SERVICE, ScanError, ScanRequest, ScanResponse,
-    ScanStatistics, TierBytes,
+    CacheUse, DatumColumn, MEMORY_LIMIT_REASON, Query, ResultBatch, SCAN_SERVICE, ScanError,
+    ScanRequest, ScanResponse, ScanStatistics, TierBytes,
 };
 pub use row_error::{ErrorFunction, UNMASKABLE_SQLSTATE};
 pub use row_order::RowOrder;

@@ -145,6 +145,9 @@ pub enum ScanError {
     Internal(String),
 }
 
+/// The start of the `Overloaded` reason of a query that has reached its own memory limit.
+pub const MEMORY_LIMIT_REASON: &str = "the query needs more than its memory limit";
+
 impl From<PanicError> for ScanError {
     fn from(error: PanicError) -> ScanError {
         ScanError::Internal(error.to_string())

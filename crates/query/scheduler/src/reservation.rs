@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lakeshared_plan::ScanError;
+use lakeshared_plan::{MEMORY_LIMIT_REASON, ScanError};
 
 use crate::grant::Grant;
 use crate::usage::QueryUsage;
@@ -16,8 +16,6 @@ const SPILL_RESERVE_DIVISOR: usize = 8;
 
 /// A query spills the rows between its stages beyond this part of its memory limit.
 const RETAINED_MEMORY_DIVISOR: usize = 4;
-
-const MEMORY_LIMIT_REASON: &str = "the query needs more than its memory limit";
 
 /// Returns whether `error` reports that a query has reached its own memory limit.
 pub fn is_memory_limit_error(error: &ScanError) -> bool {
@@ -68,7 +66,7 @@ impl Account {
     }
 
     /// Returns false only if `is_required` is false. An exceeded limit is not a refusal, because the
-    /// row path would move the load of the largest queries to PostgreSQL.
+    /// row path would evade the limit of a role.
     fn reserve(&self, byte_count: usize, is_required: bool) -> Result<bool> {
         let query_limit_bytes = match self.resource {
             Resource::CursorBuffers | Resource::SpillSpace => usize::MAX,

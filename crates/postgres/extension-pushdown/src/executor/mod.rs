@@ -14,6 +14,7 @@ mod replay;
 mod row_order;
 mod row_stream;
 pub mod rows;
+mod saved_settings;
 mod scan;
 mod snapshot;
 mod spool;

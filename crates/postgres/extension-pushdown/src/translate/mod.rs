@@ -47,7 +47,7 @@ pub use self::ordering::read_enum_ranks;
 use self::partial_aggregation::PartialAggregation;
 pub use self::partial_aggregation::is_combinable;
 pub use self::postgres_function::{
-    SETTING_NAMES, has_impure_call, is_pure_expression, is_user_function_call,
+    SETTING_NAMES, has_impure_call, is_pure_expression, is_user_function_call, read_setting,
 };
 use self::shared_cte::SharedCtes;
 pub use self::source::{build_filter, check_join_key};

@@ -371,18 +371,18 @@ pub(super) fn encode_expression(node: Expr) -> ProgramBody {
     ProgramBody::Expression(unsafe { CStr::from_ptr(pg_sys::nodeToString(node.as_ptr())) }.into())
 }
 
+/// `name` is one of [`SETTING_NAMES`].
+pub fn read_setting(name: &CStr) -> CString {
+    // SAFETY: Each of the settings exists and has a value, which is a C string.
+    CString::from(unsafe { CStr::from_ptr(pg_sys::GetConfigOption(name.as_ptr(), false, false)) })
+}
+
 /// Returns a function without a fast path and a transaction time.
 pub(super) fn describe_function(
     body: ProgramBody,
     argument_types: &[Oid],
     result_type: Oid,
 ) -> Result<PostgresFunction, Unsupported> {
-    let read_setting = |name: &CStr| {
-        // SAFETY: Each of the settings exists and has a value, which is a C string.
-        CString::from(unsafe {
-            CStr::from_ptr(pg_sys::GetConfigOption(name.as_ptr(), false, false))
-        })
-    };
     Ok(PostgresFunction {
         program: Program {
             body,

@@ -105,7 +105,14 @@ fn inject_faults(plan: &mut Plan, fault: Fault, generator: &mut StagedGenerator)
 /// Returns a plan that fails for some rows, and two in which those rows have other values.
 fn generate_faulty_plans(seed: u64) -> (StagedGenerator, [Plan; 3]) {
     let mut generator = StagedGenerator::new(seed);
-    let plan = generator.generate_plan(1 + seed as usize % 3);
+    let mut plan = generator.generate_plan(1 + seed as usize % 3);
+    // A value that nothing reads can be unknown, but the number of rows must be right.
+    if generator.choose(&[true, false, false]) {
+        let mut outputs = TYPES.map(Expression::from_null);
+        let index = generator.choose(&[0, 1, 2, 3, 4]);
+        outputs[index] = Column(index);
+        plan = plan.add_projection(outputs);
+    }
     let failure = [Fault::Error, Fault::MissingValue][seed as usize % 2];
     let plans = [failure, Fault::Null, Fault::OriginalValue].map(|fault| {
         let mut plan = plan.clone();

@@ -28,10 +28,11 @@ impl MaskScope {
             unreachable!("the caller passes a join")
         };
         let (probe_keys, build_keys): (Vec<_>, Vec<_>) = keys.iter().cloned().unzip();
-        let is_unique = match kind.is_streaming() {
-            true => build.is_unique_key(&build_keys),
-            false => probe.is_unique_key(&probe_keys),
+        let (searched_plan, searched_keys) = match kind.is_streaming() {
+            true => (build, &build_keys),
+            false => (probe, &probe_keys),
         };
+        let is_unique = searched_plan.is_unique_key(searched_keys);
         let probe = Side::new(self.mask_plan(probe, Exclusion::Join)?, &probe_keys);
         let build = match self {
             MaskScope::StreamingOperators => Side::from_unmasked_plan(build, build_keys),
@@ -46,6 +47,8 @@ impl MaskScope {
                     && matches!(kind, Inner | Left | Right)
                     && probe.rows.row_error.is_none()));
         let searched_side = if kind.is_streaming() { &build } else { &probe };
+        let is_unique = is_unique
+            && !(searched_side.rows.row_error.is_some() && may_repeat_rows(searched_plan));
         let has_known_matches = searched_side.rows.row_error.is_none()
             && (raises_errors || !can_match_fail(&probe, &build, conditions));
         Some(match kind {
@@ -111,7 +114,7 @@ impl MaskScope {
     ) -> MaskedRows {
         let key_error = self.catch_key_errors(kind, &mut probe, &mut build);
         if !matches!(kind, Inner | Left) {
-            return mask_existence_test(kind, probe, build, conditions, key_error);
+            return mask_existence_test(kind, probe, build, conditions, key_error, is_unique);
         }
         let pair_kind = if key_error.is_some() { Left } else { kind };
         let probe_width = probe.rows.values.len();
@@ -196,6 +199,15 @@ impl Side {
     }
 }
 
+/// Tells whether a mask can repeat a row of `plan` that has a unique key, as [`mask_existence_test`] does.
+fn may_repeat_rows(plan: &Plan) -> bool {
+    match plan {
+        Plan::HashJoin { conditions, .. } if !conditions.is_empty() => true,
+        Plan::Aggregate { .. } | Plan::TopN { .. } | Plan::Window { .. } => false,
+        _ => plan.list_inputs().into_iter().any(may_repeat_rows),
+    }
+}
+
 /// Returns the expressions for a pair of rows, with the plan of `probe`.
 fn pair_rows(mut probe: MaskedRows, build: &MaskedRows) -> MaskedRows {
     let offset = probe.plan.count_columns();
@@ -277,6 +289,7 @@ fn mask_existence_test(
     mut build: Side,
     conditions: &[Expression],
     key_error: Option<Expression>,
+    is_unique: bool,
 ) -> MaskedRows {
     let can_condition_fail = can_match_fail(&probe, &build, conditions);
     let certain_rows = match build.rows.row_error.clone() {
@@ -311,7 +324,7 @@ fn mask_existence_test(
                     Vec::from_iter(error.map(Expression::test_not_null))
                 });
             // The join repeats a probe row for each of its errors.
-            rows.add_row_error(error.clone());
+            rows.add_row_error(error.clone().filter(|_| !is_unique));
             (rows, error)
         }
     };

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 
 use lakeshared_plan::{
-    CacheUse, MISSING_VALUE_SQLSTATE, MaskScope, Plan, Query, RowConsumer, RowOrder, ScanError,
-    UNMASKABLE_SQLSTATE, mask_errors,
+    CacheUse, MEMORY_LIMIT_REASON, MISSING_VALUE_SQLSTATE, MaskScope, Plan, Query, RowConsumer,
+    RowOrder, ScanError, UNMASKABLE_SQLSTATE, mask_errors,
 };
 use lakeshared_types::Lsn;
 use pgrx::PgMemoryContexts;
@@ -18,7 +18,7 @@ use crate::executor::constants::RuntimeConstant;
 use crate::executor::hidden_rows::may_test_toasted_value;
 use crate::executor::replay::Recording;
 use crate::executor::row_stream::RowStream;
-use crate::executor::switch::hash_parser_settings;
+use crate::executor::saved_settings::SavedSettings;
 use crate::executor::{parse_sqlstate, raise_scan_error};
 use crate::fragment::Fragment;
 use crate::function_server::DATA_EXCEPTION_CLASS;
@@ -69,6 +69,7 @@ struct SortedRequest {
     sequence: RowSequence,
     /// A later request prunes partitions only with these, since its tables decide the order.
     constant_values: Vec<ConstantValue>,
+    settings: SavedSettings,
 }
 
 /// Two sorted requests of one scan return the same rows in the same order if this is equal.
@@ -76,8 +77,6 @@ struct SortedRequest {
 struct RowSequence {
     order: RowOrder,
     masks_all_operators: bool,
-    /// A cursor's session can change them between two fetches.
-    settings_hash: u64,
 }
 
 impl ColumnarScan {
@@ -149,6 +148,15 @@ impl ColumnarScan {
             ScanError::Overloaded(reason)
                 if self.fragment.is_modification_input
                     || (self.is_in_modification() && !self.may_contradict_choice()) =>
+            {
+                self.use_row_path(reason)
+            }
+            // No retry can succeed, and the role has no limit that the row path would evade.
+            ScanError::Overloaded(reason)
+                if reason.starts_with(MEMORY_LIMIT_REASON)
+                    && !crate::origin::has_memory_limit()
+                    && MODE.get() != ColumnarMode::Require
+                    && !self.may_contradict_choice() =>
             {
                 self.use_row_path(reason)
             }
@@ -276,12 +284,20 @@ impl ColumnarScan {
 
     /// `fragment` must have the run-time constants of the scan's own fragment.
     fn translate_fragment(&self, fragment: &Fragment) -> Result<Translation, Unsupported> {
-        let pruning_values = match &self.attempts.first_request {
-            Some(request) if self.attempts.returned_row_count > 0 => {
-                request.constant_values.clone()
-            }
-            _ => self.list_constant_values(),
-        };
+        match &self.attempts.first_request {
+            Some(request) if self.attempts.returned_row_count > 0 => (request.settings)
+                .apply_during(|| {
+                    self.translate_and_prune(fragment, request.constant_values.clone())
+                }),
+            _ => self.translate_and_prune(fragment, self.list_constant_values()),
+        }
+    }
+
+    fn translate_and_prune(
+        &self,
+        fragment: &Fragment,
+        pruning_values: Vec<ConstantValue>,
+    ) -> Result<Translation, Unsupported> {
         let (rows, unreached_inputs) =
             (&self.local_inputs.rows, &self.join_guards.unreached_inputs);
         // SAFETY: These are the values of the fragment's constants, and the context is the node's.
@@ -345,19 +361,19 @@ impl ColumnarScan {
         let describe_sequence = || RowSequence {
             order: plan.describe_row_order(),
             masks_all_operators: self.attempts.masks_all_operators,
-            settings_hash: hash_parser_settings(),
         };
         if self.attempts.returned_row_count == 0 {
             self.attempts.first_request = self.attempts.missing_index.map(|_| SortedRequest {
                 sequence: describe_sequence(),
                 constant_values: self.list_constant_values(),
+                settings: SavedSettings::from_session(),
             });
             return Ok(self.attempts.first_request.is_some());
         }
         match &self.attempts.first_request {
             Some(request) if request.sequence == describe_sequence() => Ok(true),
             _ => Err(ScanError::Refused(
-                "the scan cannot resume, because a setting or its plan has changed since its first row"
+                "the scan cannot resume, because its plan has changed since its first row"
                     .to_owned(),
             )),
         }
