@@ -8,6 +8,8 @@
 |---|---|---|
 | `FORCE ROW LEVEL SECURITY`, a `NOT VALID` constraint, or a trigger with `ENABLE ALWAYS` | They applied to the copied rows | With `lakeshared.copy_verbatim` they do not |
 | A keyless table with a `json` column | The type has no equality | With that setting, a worker compares the bytes |
+| An owner without privileges on its table, or on a constraint's function | The workers run as the owner | With that setting they ignore the first, and `check` lists the second |
+| A materialized view that reads another one through a function | The order came from `pg_depend` | All are emptied, and a failed refresh is repeated while others succeed |
 | A generated column in the key | It is not published | `check` lists it |
 | A constraint's or view's function with an unqualified name | The cluster calls it without a search path | `check` searches the functions' text. It misses names in dynamic SQL |
 | `statement_timeout`, or a read-only database | The subscription took the database's defaults | See [the sessions' settings](bug-migrate-sessions.md) |

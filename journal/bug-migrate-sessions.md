@@ -14,13 +14,19 @@
 | Every one, on both servers | Its settings are startup options. On the writer, it has the tools' login and options |
 | The subscription's workers | They take their settings from a role of their own, which override the database's |
 | `COPY FROM` | With `lakeshared.copy_verbatim` (patch 0613) it runs as the table's owner. `run_functions_as_owner` does not cover a built-in function in a constraint, and an expression can undo `SET ROLE` |
-| Queries on the source | Planning calls the functions in indexes and statistics, and a stock server has no hook for that. Such a table is read only by `COPY`, which has no plan |
-| The refresh of materialized views | It has the source's time zone and formats |
+| Queries on the source | Planning calls the functions in indexes and statistics, and a stock server has no hook for that. Such a table is copied without a plan. For its checksum, a change of the catalog that is rolled back hides them |
+| The refresh of materialized views | It has the time zone and formats of the view's owner, the database or the source's server |
 
 The fixer (a model) also found that a role's own `search_path` was pasted into `ALTER ROLE` as SQL. Its elements are now literals.
 All identifiers are quoted, and grants keep their grantors. `check` lists a domain whose constraint would call a volatile function of a superuser while the schema is
 loaded, and `money` with another number of decimal places.
 
-**Cost.** A large table with a user's function in an index is copied by one worker, and compared on the command's host. The writer must be upgraded before the command.
+**Failed attempts.** Another tester (a model) broke the first version three times:
+
+- The loading sessions had the tool's output formats, so an index on `bytea::text` missed rows. They now override only what parsing needs.
+- A table with a user's function in an index was compared by `COPY`, which omits generated columns.
+- The refresh took the time zone of the migration's superuser, or of `PGTZ`.
+
+**Cost.** A large table with a user's function in an index is copied by one worker, and the source computes such tables' checksums one at a time. The writer must be upgraded before the command.
 
 **Test.** `tests/test_migrate_schemas.py`. The keywords of PostgreSQL 14 were checked with the tester's script, because the tests have no such server.

@@ -65,6 +65,61 @@ def test_values_do_not_depend_on_settings(cluster, stock_dsn):
     assert run_sql(migration.target, "SELECT days::text FROM days") == [('(2026-12-31,"$ 12,34")',)]
 
 
+def test_expression_indexes_are_filled_with_the_settings_of_the_database(cluster, stock_dsn):
+    schema = """
+        ALTER DATABASE expressions SET bytea_output = escape;
+        ALTER DATABASE expressions SET lc_monetary = 'de_DE.utf8';
+        CREATE FUNCTION format_fee(money) RETURNS text IMMUTABLE RETURN $1::text;
+        CREATE TABLE tokens (id int PRIMARY KEY, token bytea, fee money);
+        CREATE INDEX ON tokens ((token::text || format_fee(fee)));
+        INSERT INTO tokens VALUES (1, 'abc', 1234.5::numeric);
+        CREATE UNLOGGED TABLE staging (LIKE tokens INCLUDING ALL);
+        INSERT INTO staging TABLE tokens"""
+    migration = Migration(cluster, stock_dsn, "expressions", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    options = "-c enable_seqscan=off -c lakeshared.columnar=off"
+    for table in ["tokens", "staging"]:
+        query = f"SELECT id FROM {table} WHERE token::text || format_fee(fee) = 'abc1.234,50 €'"
+        assert run_sql(make_conninfo(migration.target, options=options), query) == [(1,)]
+
+
+def test_generated_column_of_a_table_with_an_expression_index_is_compared(cluster, stock_dsn):
+    schema = """CREATE FUNCTION get_day(timestamptz) RETURNS date IMMUTABLE RETURN $1::date;
+        CREATE TABLE payments (paid_at timestamptz PRIMARY KEY,
+            day date GENERATED ALWAYS AS (get_day(paid_at)) STORED);
+        CREATE INDEX ON payments (get_day(paid_at));
+        INSERT INTO payments VALUES ('2026-12-31 21:00')"""
+    migration = Migration(cluster, stock_dsn, "generated", schema)
+    migration.run_command("start")
+    with pytest.raises(RuntimeError, match=r"table public\.payments differ"):
+        migration.run_command("cut-over")
+    migration.run_command("cancel")
+    assert run_sql(
+        migration.source, "SELECT hasindexes FROM pg_tables WHERE tablename = 'payments'"
+    ) == [(True,)]
+
+
+def test_views_are_refreshed_in_order_and_in_the_zone_of_the_application(
+    cluster, stock_dsn, monkeypatch
+):
+    schema = """
+        CREATE ROLE reporter LOGIN; ALTER ROLE reporter SET timezone = 'Asia/Tokyo';
+        CREATE MATERIALIZED VIEW zones AS SELECT current_setting('timezone') AS zone;
+        CREATE FUNCTION get_zone() RETURNS text LANGUAGE plpgsql
+            AS 'BEGIN RETURN (TABLE public.later_zones); END';
+        CREATE MATERIALIZED VIEW report AS SELECT get_zone() AS zone WITH NO DATA;
+        CREATE MATERIALIZED VIEW later_zones AS SELECT current_setting('timezone') AS zone;
+        ALTER MATERIALIZED VIEW later_zones OWNER TO reporter; REFRESH MATERIALIZED VIEW report;
+        ALTER ROLE postgres IN DATABASE views SET timezone = 'Europe/Paris'"""
+    migration = Migration(cluster, stock_dsn, "views", schema)
+    monkeypatch.setenv("PGTZ", "Europe/Paris")
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    query = "SELECT zones.zone, report.zone FROM zones, report"
+    assert run_sql(migration.target, query) == [("America/New_York", "Asia/Tokyo")]
+
+
 def test_triggers_policies_and_unvalidated_constraints_do_not_affect_the_copy(cluster, stock_dsn):
     schema = """
         CREATE ROLE app; CREATE DOMAIN quantity int;
@@ -74,7 +129,7 @@ def test_triggers_policies_and_unvalidated_constraints_do_not_affect_the_copy(cl
         ALTER DOMAIN quantity ADD CHECK (VALUE > 0) NOT VALID;
         ALTER TABLE items OWNER TO app, REPLICA IDENTITY FULL, ADD CHECK (id > 0) NOT VALID,
             ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
-        CREATE UNLOGGED TABLE staging (id int REFERENCES log);
+        REVOKE ALL ON items FROM app; CREATE UNLOGGED TABLE staging (id int REFERENCES log);
         CREATE FUNCTION log_row() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql
             AS 'BEGIN INSERT INTO public.log DEFAULT VALUES; RETURN NULL; END';
         CREATE TRIGGER audit AFTER INSERT OR DELETE ON items
@@ -150,6 +205,9 @@ def test_check_lists_what_cannot_be_replicated(cluster, stock_dsn):
         ALTER FUNCTION count_codes RESET search_path;
         CREATE TABLE items (name text CHECK (is_name(name)), amount int,
             cents int GENERATED ALWAYS AS (amount * 100) STORED PRIMARY KEY);
+        ALTER TABLE items OWNER TO designer; REVOKE ALL ON FUNCTION is_name FROM PUBLIC;
+        CREATE MATERIALIZED VIEW base AS SELECT 1; CREATE MATERIALIZED VIEW derived AS TABLE base;
+        REFRESH MATERIALIZED VIEW base WITH NO DATA;
         CREATE DOMAIN file text CHECK (pg_read_file(VALUE) <> '');
         ALTER DOMAIN file OWNER TO designer"""
     with pytest.raises(RuntimeError) as error:
@@ -160,9 +218,11 @@ def test_check_lists_what_cannot_be_replicated(cluster, stock_dsn):
         "public.count_codes() uses codes without",
         "table public.items has a generated column",
         "domain public.file calls pg_read_file",
+        "table public.items cannot execute public.is_name",
+        "view public.base is not populated",
     ]:
         assert expected_text in message
-    assert "is_name" not in message
+    assert "is_name(text) uses" not in message
     assert "unused" not in message
 
 

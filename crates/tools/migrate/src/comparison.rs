@@ -1,15 +1,14 @@
 //! Compares the data on the two servers.
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, BufReader};
 
 use anyhow::ensure;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::Migration;
 use crate::server::{Server, quote_literal};
 use crate::tables::{Table, quote_qualified_name};
+use crate::{Migration, WriteBarrier};
 
 /// A dump fills the holes of a sparse object with zeros, so they count only for its length.
 const SELECT_LARGE_OBJECT_CHECKSUM: &str = r"
@@ -48,53 +47,38 @@ impl Server {
         let states = output.lines().map(serde_json::from_str);
         Ok(states.collect::<Result<_, _>>()?)
     }
+}
 
-    fn compute_checksum(&self, table: &Table, encoding: &str) -> anyhow::Result<Checksum> {
-        let server = self.with_options("--TimeZone=UTC");
-        if !table.has_planned_user_code {
-            return server.query_value(&format!(
-                "SELECT json_build_object('row_count', count(*),
-                    'hash', coalesce(sum(hashtextextended(ROW({})::text COLLATE \"C\", 0)), 0)::text) FROM ONLY {}",
-                table.quote_columns(true),
-                table.quote_name()
-            ));
-        }
-        let mut process =
-            server.spawn_script(&table.build_copy_statement("TO STDOUT", encoding))?;
-        let (mut row_count, mut sum) = (0, 0u128);
-        for row in BufReader::new(process.take_output()).split(b'\n') {
-            let hash = blake3::hash(&row?);
-            let prefix = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
-            (row_count, sum) = (
-                row_count + 1,
-                sum.wrapping_add(u128::from_le_bytes(*prefix)),
-            );
-        }
-        process.wait_for_exit()?;
-        let hash = sum.to_string();
-        Ok(Checksum { row_count, hash })
-    }
+fn build_checksum_script(table: &Table) -> String {
+    format!(
+        "SET TimeZone = UTC; SELECT json_build_object('row_count', count(*),
+            'hash', coalesce(sum(hashtextextended(ROW({})::text COLLATE \"C\", 0)), 0)::text) FROM ONLY {}",
+        table.quote_columns(true),
+        table.quote_name()
+    )
+}
 
-    /// Returns one checksum for each of `tables`, and runs `job_count` queries at once.
-    fn compute_checksums(
-        &self,
-        tables: &[Table],
-        encoding: &str,
-        job_count: usize,
-    ) -> anyhow::Result<Vec<Checksum>> {
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(job_count.max(1));
-        // The bridge starts the tables in their order, and so the largest first.
-        let mut checksums: Vec<(usize, Checksum)> = pool.build()?.install(|| {
-            (tables.iter().enumerate().par_bridge())
-                .map(|(index, table)| Ok((index, self.compute_checksum(table, encoding)?)))
-                .collect::<anyhow::Result<_>>()
-        })?;
-        checksums.sort_by_key(|(index, _)| *index);
-        Ok(checksums
-            .into_iter()
-            .map(|(_, checksum)| checksum)
-            .collect())
-    }
+/// Returns one checksum for each of `tables`. `run_script` is called by `job_count` threads at once.
+fn compute_checksums(
+    tables: &[Table],
+    job_count: usize,
+    run_script: impl Fn(&Table, &str) -> anyhow::Result<String> + Sync,
+) -> anyhow::Result<Vec<Checksum>> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(job_count.max(1));
+    let compute_checksum = |(index, table)| {
+        let output = run_script(table, &build_checksum_script(table))?;
+        anyhow::Ok((index, serde_json::from_str(&output)?))
+    };
+    // The bridge starts the tables in their order, and so the largest first.
+    let checksums: anyhow::Result<BTreeMap<usize, Checksum>> = (pool.build()?).install(|| {
+        tables
+            .iter()
+            .enumerate()
+            .par_bridge()
+            .map(compute_checksum)
+            .collect()
+    });
+    Ok(checksums?.into_values().collect())
 }
 
 /// The checksums of the source's tables by their names, and that of its large objects.
@@ -155,18 +139,35 @@ impl Migration {
         Ok(expected_states)
     }
 
-    /// Returns the source's checksums.
-    pub(crate) fn compare_tables(
+    fn compute_source_table_checksums(
         &self,
+        barrier: &WriteBarrier,
         tables: &[Table],
         job_count: usize,
     ) -> anyhow::Result<Vec<Checksum>> {
-        let compute_checksums =
-            |server: &Server| server.compute_checksums(tables, &self.encoding, job_count);
+        compute_checksums(tables, job_count, |table, script| {
+            match table.has_planned_user_code {
+                true => barrier.query_without_expressions(table.oid, script),
+                false => self.source.run_script(script),
+            }
+        })
+    }
+
+    /// Returns the source's checksums.
+    pub(crate) fn compare_tables(
+        &self,
+        barrier: &WriteBarrier,
+        tables: &[Table],
+        job_count: usize,
+    ) -> anyhow::Result<Vec<Checksum>> {
         let (expected, actual) = std::thread::scope(|scope| {
-            let thread = scope.spawn(|| compute_checksums(&self.target));
+            let thread = scope.spawn(|| {
+                compute_checksums(tables, job_count, |_, script| {
+                    self.target.run_script(script)
+                })
+            });
             (
-                compute_checksums(&self.source),
+                self.compute_source_table_checksums(barrier, tables, job_count),
                 thread.join().expect("no query panics"),
             )
         });
@@ -188,10 +189,11 @@ impl Migration {
     /// Compares `tables` and the large objects.
     pub(crate) fn compare_data(
         &self,
+        barrier: &WriteBarrier,
         tables: &[Table],
         job_count: usize,
     ) -> anyhow::Result<SourceChecksums> {
-        let checksums = self.compare_tables(tables, job_count)?;
+        let checksums = self.compare_tables(barrier, tables, job_count)?;
         let expected: Checksum = self.source.query_value(SELECT_LARGE_OBJECT_CHECKSUM)?;
         let actual: Checksum = self.target.query_value(SELECT_LARGE_OBJECT_CHECKSUM)?;
         ensure!(
@@ -206,12 +208,11 @@ impl Migration {
     /// Like [`Self::compare_data`], without the cluster.
     pub(crate) fn compute_source_checksums(
         &self,
+        barrier: &WriteBarrier,
         tables: &[Table],
         job_count: usize,
     ) -> anyhow::Result<SourceChecksums> {
-        let checksums = self
-            .source
-            .compute_checksums(tables, &self.encoding, job_count)?;
+        let checksums = self.compute_source_table_checksums(barrier, tables, job_count)?;
         let large_objects = self.source.query_value(SELECT_LARGE_OBJECT_CHECKSUM)?;
         Ok(SourceChecksums::new(tables, checksums, large_objects))
     }

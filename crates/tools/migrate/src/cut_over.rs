@@ -179,7 +179,7 @@ impl<'a> CutOver<'a> {
         let barrier = WriteBarrier::acquire(migration)?;
         let mut tables = migration.source.list_tables()?;
         tables.retain(|table| !table.is_unlogged);
-        (migration.compare_tables(&tables, self.options.comparison_job_count)).context(
+        (migration.compare_tables(&barrier, &tables, self.options.comparison_job_count)).context(
             "cannot verify the cut-over that an earlier release has begun; `lakeshared migrate cancel` drops its subscription",
         )?;
         Ok(barrier)
@@ -189,7 +189,7 @@ impl<'a> CutOver<'a> {
         &mut self,
         subscription: Subscription,
     ) -> anyhow::Result<(WriteBarrier, Completion)> {
-        let mut barrier = match subscription.get_phase() {
+        let barrier = match subscription.get_phase() {
             Phase::CutOver => self.resume_legacy_cut_over()?,
             _ => self.stop_writes(&subscription.record)?,
         };
@@ -206,7 +206,7 @@ impl<'a> CutOver<'a> {
         attempt.refresh_materialized_views()?;
 
         (self.report_step)("Comparing the tables");
-        let checksums = migration.compare_data(&tables, job_count)?;
+        let checksums = migration.compare_data(&barrier, &tables, job_count)?;
         let schema_hash = hash_schema(&migration.dump_schema()?);
         barrier.check_no_clients()?;
         // No lock stops `nextval`, so the sequences come last.
@@ -258,11 +258,14 @@ impl<'a> CutOver<'a> {
             .with_context(|| migration.describe_missing_migration())?;
         self.source_lock.mark_moved(Some(completion.clone()))?;
         (self.report_step)("Checking that the source has not changed since the cut-over");
-        let mut barrier = WriteBarrier::acquire(migration)?;
+        let barrier = WriteBarrier::acquire(migration)?;
         barrier.lock_large_objects()?;
         let tables = migration.list_compared_tables(completion.has_compared_logged_tables)?;
-        let checksums =
-            migration.compute_source_checksums(&tables, self.options.comparison_job_count)?;
+        let checksums = migration.compute_source_checksums(
+            &barrier,
+            &tables,
+            self.options.comparison_job_count,
+        )?;
         let schema_hash = hash_schema(&migration.dump_schema()?);
         let has_row_changes =
             !completion.has_compared_logged_tables && migration.has_unconfirmed_changes()?;
@@ -271,7 +274,7 @@ impl<'a> CutOver<'a> {
         (completion.source_digest).take_if(|expected| has_row_changes || *expected != digest);
         let start_time: String = migration.target.query_value(SELECT_START_TIME)?;
         if completion.source_digest.is_some() && start_time != completion.writer_start_time {
-            self.verify_unlogged_tables()?;
+            self.verify_unlogged_tables(&barrier)?;
             completion.writer_start_time = start_time;
         }
         self.clean_up(barrier, completion)
@@ -279,14 +282,14 @@ impl<'a> CutOver<'a> {
 
     /// A crash of the writer empties them. While the subscription exists, no command has told the
     /// operator to start the application, so they are copied again.
-    fn verify_unlogged_tables(&self) -> anyhow::Result<()> {
+    fn verify_unlogged_tables(&self, barrier: &WriteBarrier) -> anyhow::Result<()> {
         let (attempt, migration) = (&self.attempt, &self.attempt.migration);
         let tables = migration.list_compared_tables(false)?;
         if migration.get_phase()? == Phase::CutOver {
             attempt.copy_unlogged_tables(&tables)?;
             attempt.copy_sequences(false)?;
         }
-        let result = migration.compare_tables(&tables, self.options.comparison_job_count);
+        let result = migration.compare_tables(barrier, &tables, self.options.comparison_job_count);
         result
             .map(drop)
             .context("the cut-over has committed, but the writer has restarted since")
@@ -294,7 +297,7 @@ impl<'a> CutOver<'a> {
 
     fn clean_up(
         mut self,
-        mut barrier: WriteBarrier,
+        barrier: WriteBarrier,
         completion: Completion,
     ) -> anyhow::Result<WriteBarrier> {
         let is_source_unchanged = completion.source_digest.is_some();

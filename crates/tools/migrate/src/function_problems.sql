@@ -45,3 +45,13 @@ FROM called_functions JOIN used_names USING (oid) JOIN user_objects USING (name)
 WHERE prefix IS DISTINCT FROM '.'
     AND kind = CASE WHEN prefix = '::' THEN 'type' WHEN is_call THEN 'function' WHEN prefix IS NOT NULL THEN 'table' END
 GROUP BY oid
+UNION ALL
+SELECT DISTINCT format('the materialized view %s is not populated, but a populated one reads it; refresh it', pg_class.oid::regclass)
+FROM view_rules JOIN pg_rewrite USING (oid) JOIN pg_class ON pg_class.oid = ev_class WHERE NOT relispopulated
+UNION ALL
+SELECT DISTINCT format('the owner of table %s cannot execute %s, which the table calls for each row; grant it EXECUTE',
+    pg_class.oid::regclass, refobjid::regprocedure)
+FROM (SELECT 'pg_constraint'::regclass, oid, conrelid FROM pg_constraint WHERE contype = 'c'
+    UNION ALL SELECT 'pg_class'::regclass, indexrelid, indrelid FROM pg_index
+) objects (classid, objid, table_oid) JOIN pg_depend USING (classid, objid) JOIN pg_class ON pg_class.oid = table_oid
+WHERE CASE WHEN refclassid = 'pg_proc'::regclass THEN NOT has_function_privilege(relowner, refobjid, 'EXECUTE') END

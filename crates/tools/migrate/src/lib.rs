@@ -11,6 +11,7 @@ mod cut_over;
 mod definitions;
 mod final_copy;
 mod freeze;
+mod materialized_views;
 mod process;
 mod range_copy;
 mod server;
@@ -46,6 +47,8 @@ pub struct Migration {
     database_name: String,
     /// The source's, in which rows are copied without a conversion.
     encoding: String,
+    /// In which `money` is copied: the database's own `lc_monetary`, which both servers have, or else `C`.
+    monetary_locale: String,
     source_system_id: i64,
     cluster_system_id: i64,
     /// It differs between clusters, also between a branch and its parent. It needs no quoting.
@@ -77,11 +80,19 @@ impl Migration {
             source.query_value(SELECT_IDENTITY)?;
         let (cluster_system_id, _, _): (i64, String, String) =
             cluster.query_value(SELECT_IDENTITY)?;
+        let monetary_locale: String = source.query_value(
+            "SELECT coalesce(min(option_value), 'C')
+            FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase, pg_options_to_table(setconfig)
+            WHERE datname = current_database() AND setrole = 0 AND option_name = 'lc_monetary'",
+        )?;
         let legacy_name = derive_name(&format!("{cluster_system_id} {database_name}"));
         let id = derive_name(&format!("{legacy_name} {}", config.cluster_id));
         let mut migration = Migration {
             target: cluster.with_parameter("dbname", &database_name),
-            subscription_dsn: source.build_dsn(),
+            subscription_dsn: source
+                .with_setting("lc_monetary", &monetary_locale)
+                .build_dsn(),
+            monetary_locale,
             source,
             cluster,
             database_name,
@@ -124,6 +135,31 @@ impl Migration {
             }
         }
         Ok(self.read_source_state()?.is_read_only())
+    }
+
+    /// The settings that parsing the source's rows needs. All others keep the database's defaults,
+    /// because they also apply to the expressions of indexes and generated columns.
+    fn list_input_settings(&self) -> [(&str, &str); 3] {
+        [
+            ("lc_monetary", &self.monetary_locale),
+            ("array_nulls", "on"),
+            ("xmloption", "content"),
+        ]
+    }
+
+    /// Passes the output of `source_script` to `target_statement`, which is a `COPY FROM STDIN`.
+    /// After an error, the cluster can have committed a part of it.
+    fn pipe_rows(&self, source_script: &str, target_statement: &str) -> anyhow::Result<()> {
+        let source = self
+            .source
+            .with_setting("lc_monetary", &self.monetary_locale);
+        let mut target = self.target.with_default_formats();
+        for (name, value) in self.list_input_settings() {
+            target = target.with_setting(name, value);
+        }
+        let mut sender = source.spawn_script(source_script)?;
+        target.load_rows(target_statement, sender.take_output())?;
+        sender.wait_for_exit()
     }
 
     fn has_target_database(&self) -> anyhow::Result<bool> {

@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
 
-use crate::Migration;
 use crate::attempt::Attempt;
 use crate::server::quote_literal;
 use crate::session::Session;
@@ -114,12 +113,7 @@ impl Attempt {
         table: &Table,
         condition: &str,
     ) -> anyhow::Result<()> {
-        let Migration {
-            source,
-            target,
-            encoding,
-            ..
-        } = &self.migration;
+        let encoding = &self.migration.encoding;
         let (name, columns) = (table.quote_name(), table.quote_columns(false));
         // A wait behind DDL, which itself waits for the snapshot's session, would never end.
         let source_script = format!(
@@ -129,7 +123,7 @@ impl Attempt {
             snapshot.name
         );
         let target_statement = table.build_copy_statement("FROM STDIN", encoding);
-        source.pipe_rows(&source_script, target, &target_statement)
+        self.migration.pipe_rows(&source_script, &target_statement)
     }
 }
 

@@ -27,15 +27,10 @@ const SOURCE_OPTIONS: &str = "\
     --role=none --local_preload_libraries= --exit_on_error=off --standard_conforming_strings=on \
     --default_transaction_isolation=read\\ committed --default_transaction_read_only=off \
     --statement_timeout=0 --lock_timeout=0 --idle_in_transaction_session_timeout=0";
-/// With them, one server parses each value that the other prints, and gets the same value.
-pub(crate) const FORMAT_SETTINGS: [(&str, &str); 6] = [
-    ("IntervalStyle", "postgres"),
-    ("lc_monetary", "C"),
-    ("extra_float_digits", "3"),
-    ("bytea_output", "hex"),
-    ("array_nulls", "on"),
-    ("xmloption", "content"),
-];
+/// They fix the text form of values.
+const FORMAT_OPTIONS: &str = "\
+    --DateStyle=ISO --IntervalStyle=postgres --lc_monetary=C --extra_float_digits=3 \
+    --bytea_output=hex --array_nulls=on --xmloption=content";
 /// A session that stores the source's rows needs them.
 pub(crate) const VERBATIM_OPTIONS: &str =
     "--session_replication_role=replica --lakeshared.copy_verbatim=on";
@@ -127,6 +122,11 @@ impl Server {
         }
     }
 
+    pub(crate) fn with_setting(&self, name: &str, value: &str) -> Server {
+        let value = value.replace('\\', "\\\\").replace(' ', "\\ ");
+        self.with_options(&format!("--{name}={value}"))
+    }
+
     /// Its sessions print and parse values as the application's do.
     pub(crate) fn with_default_formats(&self) -> Server {
         Server {
@@ -136,12 +136,12 @@ impl Server {
     }
 
     pub(crate) fn build_dsn(&self) -> String {
-        let mut options = self.options.clone();
-        if self.has_fixed_formats {
-            options += " --DateStyle=ISO";
-            options.extend(FORMAT_SETTINGS.map(|(name, value)| format!(" --{name}={value}")));
-        }
-        append_options(&self.dsn, &options)
+        let formats = if self.has_fixed_formats {
+            FORMAT_OPTIONS
+        } else {
+            ""
+        };
+        append_options(&self.dsn, &format!("{formats} {}", self.options))
     }
 
     fn create_client_command(&self, program: &str) -> anyhow::Result<Command> {
@@ -152,8 +152,8 @@ impl Server {
             &self.application_name,
         );
         command.args(["--dbname", &dsn]);
-        // libpq would send it after the options.
-        command.env_remove("PGDATESTYLE");
+        // They would override the options and the database's defaults.
+        command.env_remove("PGDATESTYLE").env_remove("PGTZ");
         command.env("PGCONNECT_TIMEOUT", "30");
         command.envs(self.password.iter().map(|text| ("PGPASSWORD", text)));
         Ok(command)
@@ -204,20 +204,8 @@ impl Server {
         self.spawn_script(script)?.collect_output()
     }
 
-    /// Passes the output of `script` to `target_statement`, which is a `COPY FROM STDIN`. After an
-    /// error, `target` can have committed a part of it.
-    pub(crate) fn pipe_rows(
-        &self,
-        script: &str,
-        target: &Server,
-        target_statement: &str,
-    ) -> anyhow::Result<()> {
-        let mut sender = self.spawn_script(script)?;
-        target.load_rows(target_statement, sender.take_output())?;
-        sender.wait_for_exit()
-    }
-
-    fn load_rows(&self, statement: &str, rows: ChildStdout) -> anyhow::Result<()> {
+    /// `statement` is a `COPY FROM STDIN`.
+    pub(crate) fn load_rows(&self, statement: &str, rows: ChildStdout) -> anyhow::Result<()> {
         let mut command = self.with_options(VERBATIM_OPTIONS).create_psql_command()?;
         command.args(["--command", &self.prologue, "--command", statement]);
         command.stdin(rows);

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attempt::Attempt;
 use crate::freeze::SourceLock;
-use crate::server::{FORMAT_SETTINGS, quote_literal};
+use crate::server::quote_literal;
 use crate::{FINISHED_SUFFIX, Migration, Phase};
 
 /// The subscription's workers take the defaults of its owner, which override the database's.
@@ -172,9 +172,11 @@ impl Attempt {
     /// That role has no password. The workers restart only if either changes.
     pub(crate) fn configure_subscription(&self) -> anyhow::Result<()> {
         let name = &self.migration.name;
-        let settings = WORKER_SETTINGS.iter().chain(&FORMAT_SETTINGS);
-        let settings =
-            settings.map(|(key, value)| format!("ALTER ROLE {name} SET {key} = '{value}';"));
+        let settings = WORKER_SETTINGS
+            .into_iter()
+            .chain(self.migration.list_input_settings());
+        let settings = settings
+            .map(|(key, value)| format!("ALTER ROLE {name} SET {key} = {};", quote_literal(value)));
         self.run_script(&format!(
             "BEGIN;
             SELECT 'CREATE ROLE {name} SUPERUSER LOGIN' WHERE to_regrole('{name}') IS NULL \\gexec

@@ -1,6 +1,8 @@
 //! Locks that keep every session from writing to the source. A read-only default does not, because a
 //! client can override it.
 
+use std::sync::{Mutex, MutexGuard};
+
 use crate::Migration;
 use crate::session::{Session, build_client_condition};
 
@@ -13,7 +15,7 @@ const SELECT_LOCKED_TABLES: &str = "
 
 /// The source accepts no write until it is dropped, or this process ends.
 pub struct WriteBarrier {
-    session: Session,
+    session: Mutex<Session>,
 }
 
 /// Fails if a client stays connected to the source, or a transaction is prepared.
@@ -46,22 +48,44 @@ impl WriteBarrier {
         session.lock_tables(SELECT_LOCKED_TABLES, "SHARE")?;
         // A table can have been created before its catalog was locked.
         session.lock_tables(SELECT_LOCKED_TABLES, "SHARE")?;
-        Ok(WriteBarrier { session })
+        Ok(WriteBarrier {
+            session: session.into(),
+        })
+    }
+
+    fn lock_session(&self) -> MutexGuard<'_, Session> {
+        self.session.lock().expect("no script panics")
+    }
+
+    /// Returns the last row of `script`, whose planning calls no function in the table's indexes or
+    /// statistics. The change that hides them is rolled back, so no other session sees it.
+    pub(crate) fn query_without_expressions(
+        &self,
+        table_oid: u32,
+        script: &str,
+    ) -> anyhow::Result<String> {
+        self.lock_session().query_row(&format!(
+            "SAVEPOINT hidden_expressions;
+            DELETE FROM pg_statistic_ext WHERE stxrelid = {table_oid};
+            UPDATE pg_class SET relhasindex = false WHERE oid = {table_oid};
+            {script};
+            ROLLBACK TO hidden_expressions; RELEASE hidden_expressions"
+        ))
     }
 
     /// It also blocks `lo_open`, and so `pg_dump`.
-    pub(crate) fn lock_large_objects(&mut self) -> anyhow::Result<()> {
+    pub(crate) fn lock_large_objects(&self) -> anyhow::Result<()> {
         let query = "VALUES ('pg_largeobject'::regclass), ('pg_largeobject_metadata')";
-        self.session.lock_tables(query, "SHARE")
+        self.lock_session().lock_tables(query, "SHARE")
     }
 
-    pub(crate) fn check_no_clients(&mut self) -> anyhow::Result<()> {
-        check_no_clients(&mut self.session)
+    pub(crate) fn check_no_clients(&self) -> anyhow::Result<()> {
+        check_no_clients(&mut self.lock_session())
     }
 
     /// Otherwise they would write once the locks are released. Fails if the locks were lost.
-    pub(crate) fn terminate_waiting_clients(&mut self) -> anyhow::Result<()> {
-        self.session.run_block(&format!(
+    pub(crate) fn terminate_waiting_clients(&self) -> anyhow::Result<()> {
+        self.lock_session().run_block(&format!(
             "BEGIN
                 PERFORM pg_stat_clear_snapshot();
                 PERFORM pg_terminate_backend(pid) FROM pg_stat_activity

@@ -1,0 +1,64 @@
+//! Refreshes the cluster's materialized views. PostgreSQL runs each view's query as its owner.
+
+use serde::Deserialize;
+
+use crate::attempt::Attempt;
+
+/// The cluster's queries evaluate these expressions with its defaults, not with the refresh's settings.
+const REBUILD_EXPRESSION_INDEXES: &str = "
+    SELECT format('REINDEX INDEX %s', indexrelid::regclass) FROM pg_index JOIN pg_class ON oid = indrelid
+    WHERE relkind = 'm' AND (indexprs IS NOT NULL OR indpred IS NOT NULL) \\gexec";
+
+#[derive(Deserialize)]
+struct View {
+    name: String,
+    is_populated: bool,
+    setting_statements: String,
+}
+
+impl View {
+    fn build_refresh_script(&self, stops_on_error: bool) -> String {
+        format!(
+            "{}\n\\set ON_ERROR_STOP {stops_on_error}\nREFRESH MATERIALIZED VIEW {};\n\\set ON_ERROR_STOP true\n",
+            self.setting_statements, self.name
+        )
+    }
+}
+
+impl Attempt {
+    /// A view can read another one through a function, which no catalog records. So all are emptied
+    /// first, and one that fails is repeated for as long as others succeed.
+    pub(crate) fn refresh_materialized_views(&self) -> anyhow::Result<()> {
+        const QUOTING_OPTION: &str = "--quote_all_identifiers=on";
+        let source = self.migration.source.with_default_formats();
+        let mut views: Vec<View> =
+            (source.with_options(QUOTING_OPTION)).query_rows(include_str!("view_settings.sql"))?;
+        if views.is_empty() {
+            return Ok(());
+        }
+        let target = self.get_asynchronous_target().with_default_formats();
+        let target = target.with_options("--row_security=on");
+        let build_statement =
+            |view: &View| format!("REFRESH MATERIALIZED VIEW {} WITH NO DATA;", view.name);
+        target.run_script(&String::from_iter(views.iter().map(build_statement)))?;
+        views.retain(|view| view.is_populated);
+        let mut stops_on_error = false;
+        while !views.is_empty() {
+            let scripts = views
+                .iter()
+                .map(|view| view.build_refresh_script(stops_on_error));
+            target.run_script(&String::from_iter(scripts))?;
+            let populated_names = (target.with_options(QUOTING_OPTION)).query_strings(
+                "SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated",
+            )?;
+            let previous_count = views.len();
+            views.retain(|view| !populated_names.contains(&view.name));
+            anyhow::ensure!(
+                !stops_on_error || views.is_empty(),
+                "another session has emptied a materialized view"
+            );
+            stops_on_error = views.len() == previous_count;
+        }
+        target.run_script(REBUILD_EXPRESSION_INDEXES).map(drop)
+    }
+}

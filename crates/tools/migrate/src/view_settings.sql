@@ -1,0 +1,24 @@
+-- Each materialized view of the source, and the statements that give a session the settings with which
+-- the application refreshes it. The defaults of this session's role and client are the operator's own.
+WITH role_settings AS (
+    SELECT setrole, setdatabase, lower(option_name) AS name, option_value AS value
+    FROM pg_db_role_setting, pg_options_to_table(setconfig)
+    WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+        AND setrole NOT IN (SELECT oid FROM pg_roles WHERE rolname = session_user OR NOT rolcanlogin)
+), server_settings AS (
+    SELECT lower(name) AS name, CASE WHEN source NOT IN ('user', 'database user', 'client') THEN setting
+        ELSE coalesce((SELECT setting FROM pg_file_settings files WHERE lower(files.name) = lower(pg_settings.name)
+            ORDER BY seqno DESC LIMIT 1), boot_val) END AS value
+    FROM pg_settings WHERE name IN ('TimeZone', 'timezone_abbreviations', 'DateStyle', 'IntervalStyle',
+        'extra_float_digits', 'bytea_output', 'lc_monetary', 'lc_numeric', 'lc_time', 'array_nulls',
+        'default_text_search_config', 'xmlbinary', 'xmloption', 'transform_null_equals')
+)
+SELECT oid::regclass AS name, relispopulated AS is_populated, (
+    -- The writer's host can lack a locale, and the cluster's applies then.
+    SELECT string_agg(format('DO %L;', format('BEGIN PERFORM set_config(%L, %L, false); %s END', name,
+        coalesce((SELECT value FROM role_settings WHERE name = server_settings.name AND setrole IN (0, relowner)
+            ORDER BY setrole DESC, setdatabase DESC LIMIT 1), value),
+        CASE WHEN starts_with(name, 'lc_') THEN 'EXCEPTION WHEN invalid_parameter_value THEN NULL;' END)), '')
+    FROM server_settings
+) AS setting_statements
+FROM pg_class WHERE relkind = 'm' ORDER BY oid
