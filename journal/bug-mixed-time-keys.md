@@ -9,8 +9,10 @@ rows instead of 149.
 value, or took its extremes. PostgreSQL's own proofs of uniqueness made the same assumption.
 
 **Fix.** Such an operand is no group key, so the subquery is grouped by the outer values instead, and it is not reduced to extremes. Patch
-0014 proves no uniqueness from such an equality.
+0014 proves no uniqueness from such an equality. A tester (a model) then showed that equivalence classes derived or dropped conditions
+through it, so it joins none. It stays merge-joinable, since a full join needs that. PostgreSQL's index scans, merge joins and partition
+pruning still assume a monotonic conversion, which `test_an_index_scan_finds_two_equal_times` shows as an expected failure.
 
-**Cost.** Those subqueries have one more join, or test all rows. Not measured.
+**Cost.** Those subqueries have one more join, or test all rows. A constant does not propagate through such an equality. Not measured.
 
 **Test.** The tests of skipped times in `tests/test_planner_assumptions.py`.
