@@ -7,8 +7,12 @@
 **Cause.** A switch depends on the clock, and two plans can choose different rows, so such a function had no trial. The planner still
 preferred a row plan that relied on one.
 
-**Fix.** Its trial counts a nominal time for each row and ignores the history, so equal calls switch at the same row.
+**Fix.** None yet. A trial that counted a nominal time for each row was tried, so that equal calls would switch at the same row. A tester (a
+model) showed that the other conditions of a switch vary too: the transaction's writes grow during a statement, and invalidations arrive at
+any time. One `UPDATE` then stored two results of one function, so the attempt was undone. A safe fix must choose the plan once for all
+calls.
 
-**Cost.** Where a row takes much longer than a microsecond, the switch comes later than at the top level. Not measured.
+**Cost.** Such a query keeps its row plan.
 
-**Test.** `test_each_call_of_a_stable_function_switches_after_the_same_rows` in `tests/test_planner_resources.py`.
+**Test.** In `tests/test_planner_resources.py`, `test_a_query_in_a_stable_function_switches_its_plan` is an expected failure, and
+`test_all_calls_of_a_stable_function_in_an_update_agree` fails with the attempt.

@@ -1,7 +1,6 @@
 """The work and the memory of planning, and of the queries in functions, stay bounded."""
 
 import os
-from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -10,6 +9,12 @@ PAYMENT_COUNT = 200_000
 SETUP_SQL = f"""
     CREATE TABLE payments (id int PRIMARY KEY, note text) WITH (autovacuum_enabled = off);
     INSERT INTO payments SELECT n, md5(n::text) FROM generate_series(1, {PAYMENT_COUNT}) n;
+    CREATE TABLE fees AS SELECT n AS id, n / 1000 AS period, 600 AS due, 0 AS last_id,
+        CASE WHEN n IN (100100, 100300) THEN 900 ELSE n % 500 END AS amount
+        FROM generate_series(1, 400000) n;
+    CREATE INDEX ON fees (period);
+    CREATE FUNCTION find_last_fee() RETURNS int LANGUAGE sql STABLE
+        AS 'SELECT id FROM fees WHERE amount > due ORDER BY period DESC LIMIT 1';
     ANALYZE;
     CREATE FUNCTION find_payment(min_id int) RETURNS payments LANGUAGE sql STABLE
         AS 'SELECT * FROM payments WHERE id >= min_id ORDER BY id LIMIT 1';
@@ -36,28 +41,28 @@ def connection(cluster):
         yield connection
 
 
-@pytest.mark.parametrize(
-    "function, call_count", [("find_payment", 20_000), ("find_last_payment", 100)]
-)
-def test_calls_of_a_sql_function_free_their_memory(connection, function, call_count):
-    sql = f"""SELECT count_backend_bytes(sum(({function}(n)).id))
+def test_calls_of_a_sql_function_free_their_memory(connection):
+    sql = """SELECT count_backend_bytes(sum((find_payment(n)).id))
         FROM (SELECT generate_series(1, %s::int) n) calls"""
     first_size, _, last_size = (
-        connection.execute(sql, [count]).fetchone()[0] for count in [2, 2, call_count]
+        connection.execute(sql, [count]).fetchone()[0] for count in [2, 2, 20_000]
     )
     assert last_size - first_size < MAX_MEMORY_GROWTH
 
 
-def test_each_call_of_a_stable_function_switches_after_the_same_rows(connection):
-    sql = "SELECT pg_stat_get_xact_tuples_fetched('payments_pkey'::regclass)"
+@pytest.mark.xfail(strict=True, reason="a query with a LIMIT in a stable function has no trial")
+def test_a_query_in_a_stable_function_switches_its_plan(connection):
     with connection.transaction():
-        totals = []
-        for _ in range(5):
-            rows = connection.execute("SELECT id FROM find_last_payment(0)").fetchall()
-            assert rows == [(PAYMENT_COUNT,)]
-            totals.append(connection.execute(sql).fetchone()[0])
-    (row_count,) = {later - earlier for earlier, later in pairwise(totals)}
-    assert 0 < row_count < PAYMENT_COUNT / 2
+        connection.execute("SET LOCAL lakeshared.plan_switch_delay = 0")
+        connection.execute("SELECT find_last_payment(0)")
+        sql = "SELECT pg_stat_get_xact_tuples_fetched('payments_pkey'::regclass)"
+        assert connection.execute(sql).fetchone()[0] < PAYMENT_COUNT
+
+
+def test_all_calls_of_a_stable_function_in_an_update_agree(connection):
+    with connection.transaction(force_rollback=True):
+        sql = "UPDATE fees SET last_id = find_last_fee() WHERE id <= 20 RETURNING last_id"
+        assert len(set(connection.execute(sql))) == 1
 
 
 def measure_cpu_seconds(connection, sql):

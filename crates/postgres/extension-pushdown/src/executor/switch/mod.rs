@@ -45,10 +45,6 @@ const CLOCK_STEP_COUNT: u32 = 64;
 const RESCAN_STEP_COUNT: u32 = 256;
 /// The time that `cpu_operator_cost` stands for.
 const OPERATOR_SECONDS: f64 = 25e-9;
-/// Two plans can choose different rows, but all calls of a stable function with equal arguments must
-/// agree. Its trial counts this time for each step, so all of them switch or none does.
-const NOMINAL_STEP_TIME: Duration = Duration::from_micros(1);
-const NOMINAL_RESCAN_TIME: Duration = Duration::from_millis(1);
 const SWITCH_MEMORY_NAME: &CStr = c"plan switch";
 
 static PREVIOUS_HOOKS: OnceLock<(
@@ -69,8 +65,6 @@ struct Trial {
     handlers: (usize, usize),
     remaining_step_count: u32,
     start_time: Instant,
-    /// If it is set, it replaces the clock and the history. See [`NOMINAL_STEP_TIME`].
-    nominal_time: Option<Duration>,
     time_limit: Duration,
     /// What columnar scans have added to `time_limit`.
     extension: Duration,
@@ -177,8 +171,6 @@ unsafe extern "C-unwind" fn run_executor(
         else {
             return run(execution, direction, row_count, is_single_run);
         };
-        let must_be_repeatable =
-            has_caller_snapshot(query) && run_guarded(|| relax_row_order(query));
         let QueryDesc {
             dest,
             estate: executor,
@@ -196,7 +188,6 @@ unsafe extern "C-unwind" fn run_executor(
                 executor,
                 outer_memory,
                 switch_memory,
-                nominal_time: must_be_repeatable.then_some(NOMINAL_STEP_TIME * MIN_STEP_COUNT),
                 jump_target,
                 handlers: get_error_handlers(),
                 remaining_step_count: MIN_STEP_COUNT,
@@ -231,6 +222,8 @@ unsafe fn prepare_trial(execution: Pointer<QueryDesc>) -> bool {
         !execution.read().already_executed
             && (*execution.read().estate).es_top_eflags & rewind_flags == 0
             && PLAN_SWITCH_DELAY_MILLIS.get() >= 0
+            // A call that switches plans could choose other rows than one that does not.
+            && !(has_caller_snapshot(execution) && run_guarded(|| relax_row_order(execution)))
             && run_guarded(|| {
                 checkpoints::add_checkpoints(Pointer::new(execution.read().planstate))
             })
@@ -251,8 +244,7 @@ pub fn observe_scan_start(is_rescan: bool, start: impl FnOnce()) {
         match is_rescan {
             true => {
                 trial.remaining_step_count =
-                    trial.remaining_step_count.saturating_sub(RESCAN_STEP_COUNT);
-                trial.nominal_time = (trial.nominal_time).map(|time| time + NOMINAL_RESCAN_TIME);
+                    trial.remaining_step_count.saturating_sub(RESCAN_STEP_COUNT)
             }
             false => trial.extension = earlier_trial.extension + start_time.elapsed() * 2,
         }
@@ -289,17 +281,10 @@ unsafe fn review_trial(mut trial: Trial) -> Option<Trial> {
     // SAFETY: The closure only reads the descriptor of the running executor.
     let start_record = || unsafe { run_guarded(|| TrialRecord::start(trial.execution)) };
     let record = *trial.record.get_or_insert_with(start_record);
-    let has_time_left = match &mut trial.nominal_time {
-        Some(used_time) => {
-            *used_time += NOMINAL_STEP_TIME * CLOCK_STEP_COUNT;
-            *used_time < trial.time_limit
-        }
-        None => {
-            let used_time = trial.start_time.elapsed().saturating_sub(trial.extension);
-            record.needs_full_trial() && used_time < trial.time_limit
-        }
-    };
-    if has_time_left || trial.handlers != get_error_handlers() {
+    let used_time = trial.start_time.elapsed().saturating_sub(trial.extension);
+    if (record.needs_full_trial() && used_time < trial.time_limit)
+        || trial.handlers != get_error_handlers()
+    {
         return Some(trial);
     }
     // SAFETY: The frame of `jump_target` is live while its executor runs.
