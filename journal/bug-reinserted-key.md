@@ -8,11 +8,15 @@ repeated rows. A rule's actions did the same in `READ COMMITTED`.
 **Cause.** The index checks the newest rows, but the snapshot sees the deleted row and the inserted one. Plans drop group keys and join by a
 key that they take to be unique.
 
-**Fix.** If the transaction may have written a table after it took the snapshot, a join or an aggregation first searches the table's unique
-indexes for each written key. A second visible row selects the row path. Selecting it after every such write was rejected, since that would
-end own-write scans in `REPEATABLE READ`.
+**Fix.** In `REPEATABLE READ`, the index's own check notices that the snapshot sees the removed row (patch 0016). The transaction then
+discards its cached plans, and plans without constraints. In `READ COMMITTED`, a join or an aggregation first searches the table's unique
+indexes of plain columns for each key that may have been written after its snapshot. A second visible row selects the row path.
 
-**Cost.** One index search for each written row and unique index, in each such scan. Not measured.
+The first attempt used that search in both levels. A tester (a model) showed that the row path relies on the same index, as stock PostgreSQL
+does, and that the search ran index expressions as the reading role. Plans on pages still rely on the index in `SERIALIZABLE` and in a
+rule's actions.
 
-**Test.** `test_a_snapshot_can_see_a_deleted_key_and_its_own_insert` and `test_the_actions_of_a_rule_can_see_two_rows_with_one_key` in
-`tests/test_planner_assumptions.py`.
+**Cost.** In `REPEATABLE READ`, a second fetch of each removed row that a unique check meets. In `READ COMMITTED`, an index search for each
+such key and scan. Not measured.
+
+**Test.** The tests of keys that a transaction writes, in `tests/test_planner_assumptions.py`.

@@ -24,6 +24,9 @@ MIXED_TIME_QUERIES = [
     "SELECT id FROM calls WHERE called_at IN (SELECT {} FROM payments)",
     "SELECT id FROM calls LEFT JOIN postings ON {} = called_at",
     "SELECT id FROM calls LEFT JOIN (SELECT DISTINCT posted_at FROM payments) s ON {} = called_at",
+    """SELECT count(*) FROM payments JOIN postings USING (posted_at)
+        WHERE {} = timestamptz '2024-03-10 07:00Z'""",
+    "SELECT count(DISTINCT posted_at) FROM payments WHERE {} = timestamptz '2024-03-10 07:00Z'",
     "SELECT id FROM calls WHERE called_at < ANY (SELECT {} FROM payments)",
     "SELECT id, called_at >= ALL (SELECT {} FROM payments) FROM calls",
     "SELECT id FROM calls WHERE NOT EXISTS (SELECT FROM payments WHERE {} > called_at)",
@@ -35,7 +38,11 @@ LOANS_SQL = """
     ANALYZE loans
 """
 PARTITIONS_SQL = "PARTITION BY RANGE (id); CREATE TABLE all_loans PARTITION OF loans DEFAULT"
+LEFT_JOIN_SQL = "SELECT count(*) FROM calls LEFT JOIN loans USING (id)"
 KEY_QUERIES = {
+    LEFT_JOIN_SQL: 201,
+    "SELECT count(balance) FROM calls JOIN loans USING (id)": 200,
+    "SELECT count(*) FROM (SELECT FROM loans GROUP BY id, balance) s": 3001,
     "SELECT count(*) FROM (SELECT DISTINCT id, balance FROM loans) s": 3001,
     "SELECT count(DISTINCT id) FROM loans": 3000,
     "SELECT sum((SELECT sum(fee) FROM unnest(fees) fee)) FROM loans": 10000,
@@ -82,17 +89,43 @@ def test_a_lookup_of_two_equal_times_fails(cluster):
             )
 
 
+@pytest.mark.xfail(strict=True, reason="PostgreSQL's index assumes a monotonic conversion")
+def test_an_index_scan_finds_two_equal_times(cluster):
+    with connect(cluster, "off") as connection:
+        connection.execute("SET timezone = 'America/New_York'; SET enable_seqscan = off")
+        sql = "SELECT FROM postings WHERE posted_at = timestamptz '2024-03-10 07:00Z'"
+        assert connection.execute(sql).rowcount == 2
+
+
+@pytest.mark.parametrize("mode", ["prefer", "off"])
 @pytest.mark.parametrize("partitions", ["", PARTITIONS_SQL], ids=["plain", "partitioned"])
-def test_a_snapshot_can_see_a_deleted_key_and_its_own_insert(cluster, partitions):
+def test_a_snapshot_can_see_a_deleted_key_and_its_own_insert(cluster, partitions, mode):
     cluster.query(LOANS_SQL.format(partitions))
-    with connect(cluster, "prefer") as connection:
+    with connect(cluster, mode) as connection:
+        for sql in KEY_QUERIES:
+            connection.execute(sql, prepare=True)
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         cluster.query("DELETE FROM loans WHERE id = 7")
-        connection.execute("UPDATE loans SET balance = 1 WHERE id = 8")
-        scan = list_columnar_scans(connection, next(iter(KEY_QUERIES)))[0]
-        assert "Snapshot LSN" in scan, "a write without a duplicate key keeps the scan"
+        connection.execute("DELETE FROM loans WHERE id = 8")
+        connection.execute("INSERT INTO loans VALUES (8, 1, ARRAY[1, 2])")
+        plan = connection.execute(f"EXPLAIN {LEFT_JOIN_SQL}").fetchall()
+        assert "loans" not in str(plan), "without a duplicate key, the join is removed"
         connection.execute("INSERT INTO loans VALUES (7, 555, ARRAY[1000])")
         assert {sql: connection.execute(sql).fetchone()[0] for sql in KEY_QUERIES} == KEY_QUERIES
+
+
+def test_a_scan_after_a_write_evaluates_no_index_expression(cluster):
+    cluster.query(LOANS_SQL.format(""))
+    cluster.query("""
+        CREATE FUNCTION negate(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN -n; END';
+        REVOKE ALL ON FUNCTION negate FROM PUBLIC;
+        CREATE UNIQUE INDEX ON loans (negate(id));
+        CREATE ROLE clerk; GRANT SELECT ON loans TO clerk""")
+    with connect(cluster, "prefer") as connection, connection.transaction():
+        connection.execute("INSERT INTO loans VALUES (0); SET ROLE clerk")
+        [scan] = list_columnar_scans(connection, "SELECT sum(balance) FROM loans")
+        assert "Snapshot LSN" in scan
 
 
 def test_the_actions_of_a_rule_can_see_two_rows_with_one_key(cluster):

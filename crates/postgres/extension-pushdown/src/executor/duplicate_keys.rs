@@ -16,9 +16,18 @@ use crate::translate::open_locked_relation;
 
 const MAX_KEY_COUNT: usize = pg_sys::INDEX_MAX_KEYS as usize;
 
-/// Searches the unique indexes of `relation_oid` for the key of each row that the transaction has written.
+unsafe extern "C" {
+    /// Patch 0016 defines it.
+    safe fn _bt_snapshot_has_duplicate_key() -> bool;
+}
+
+/// In `REPEATABLE READ`, the index detects such a key. The actions of a rule share a snapshot in
+/// `READ COMMITTED` too, so there this searches for the key of each row that the transaction has written.
 pub fn may_see_duplicate_key(relation_oid: Oid, snapshot: Pointer<SnapshotData>) -> bool {
-    if !may_have_later_changes(relation_oid, snapshot) {
+    // SAFETY: Only this thread sets the variable.
+    if unsafe { pg_sys::XactIsoLevel } == pg_sys::XACT_REPEATABLE_READ as i32 {
+        return _bt_snapshot_has_duplicate_key();
+    } else if !may_have_later_changes(relation_oid, snapshot) {
         return false;
     }
     let table = open_locked_relation(relation_oid);
@@ -75,7 +84,8 @@ struct KeySearch {
 }
 
 impl KeySearch {
-    /// Returns `None` for a partial index, on which no plan relies.
+    /// Returns `None` for a partial index, on which no plan relies, and for one with an expression,
+    /// which the current role must not evaluate.
     fn start(
         table: &PgRelation,
         index: &PgRelation,
@@ -83,11 +93,10 @@ impl KeySearch {
     ) -> Option<KeySearch> {
         // SAFETY: Both relations are open, and `index` is a unique index of `table`.
         unsafe {
-            if !pg_sys::heap_attisnull(
-                index.rd_indextuple,
-                pg_sys::Anum_pg_index_indpred as i32,
-                null_mut(),
-            ) {
+            let is_null =
+                |number| pg_sys::heap_attisnull(index.rd_indextuple, number as i32, null_mut());
+            if !(is_null(pg_sys::Anum_pg_index_indpred) && is_null(pg_sys::Anum_pg_index_indexprs))
+            {
                 return None;
             }
             let executor = pg_sys::CreateExecutorState();
