@@ -15,6 +15,9 @@
 or prepared transaction, deletes the statistics, and analyzes each table. `ANALYZE` alone would keep the statistics of a table that the script has emptied.
 `branch create` and `snapshot create` refuse a position at which the script is pending.
 
+A new tester (a model) broke the first version twice. It checked only the last connection of `psql`, so `\connect` still rolled a transaction back silently; now each session
+of the script reports its own rollback at exit. And its logins lacked the options of the other tools, so a login trigger in any database kept the branch closed.
+
 **Cost.** A branch with a script opens only after `ANALYZE` of all tables, which reads up to 30,000 pages of each. A prepared transaction cannot be committed on a branch.
 A branch must have started once before it can have branches.
 

@@ -11,12 +11,15 @@ SMALL_OPTIONS = ["--log-nodes=1", "--storage-nodes=1", "--scan-nodes=1"]
 MASKING_SCRIPT = r"""
 UPDATE customers SET name = 'masked' WHERE name = 'personal';
 \connect second
+BEGIN; CREATE TEMP TABLE scratch (); ROLLBACK;
+CREATE TEMP TABLE scratch ();
 DELETE FROM notes;
 """
 
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
+    """Its database `guarded`, which no script uses, refuses ordinary logins."""
     parent = start_module_cluster("--store-latency-ms=0..2", *SMALL_OPTIONS)
     parent.query("CREATE DATABASE second")
     parent.query(
@@ -30,6 +33,14 @@ def cluster(start_module_cluster):
         connection.execute(
             """CREATE TABLE notes AS SELECT 'personal' AS body FROM generate_series(1, 9);
             ANALYZE notes"""
+        )
+    parent.query("CREATE DATABASE guarded")
+    with parent.connect("guarded") as connection:
+        connection.execute(
+            """CREATE FUNCTION refuse_login() RETURNS event_trigger LANGUAGE plpgsql
+                AS $$BEGIN RAISE 'no logins'; END$$;
+            CREATE EVENT TRIGGER refuse_login ON login EXECUTE FUNCTION refuse_login();
+            ALTER DATABASE guarded SET local_preload_libraries = missing"""
         )
     parent.flush(image_all_stripes=True)
     return parent
@@ -120,7 +131,16 @@ def test_branch_of_a_position_before_the_end_of_the_script_is_refused(cluster, b
         assert run_program("lakeshared", "branch", "list", f"--config={parent_path}") == ""
 
 
-@pytest.mark.parametrize("ending", ["", "\n\\quit\n", "; PREPARE TRANSACTION 'mask'"])
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "",
+        "\n\\quit\n",
+        "; PREPARE TRANSACTION 'mask'",
+        ";\n\\connect second\nDELETE FROM notes; COMMIT",
+        "; CREATE TEMP TABLE scratch (); SET application_name = other;\n\\connect second\n",
+    ],
+)
 def test_script_that_does_not_commit_fails(cluster, start_cluster, tmp_path, ending):
     (tmp_path / "mask.sql").write_text(f"BEGIN; UPDATE customers SET name = 'masked'{ending}")
     options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/mask.sql"]

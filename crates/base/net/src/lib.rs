@@ -31,7 +31,9 @@ pub use recent_terms::{
 };
 pub use server::{bind_listener, serve_connections};
 pub use tls::{build_crypto_provider, is_tls_host};
-pub use tool_login::{ANY_DATABASE_SUFFIX, TOOL_APPLICATION_NAME, TOOL_ROLE, derive_tool_password};
+pub use tool_login::{
+    ANY_DATABASE_SUFFIX, SESSION_OPTIONS, TOOL_APPLICATION_NAME, TOOL_ROLE, derive_tool_password,
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {

@@ -7,6 +7,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use lakeshared_config::{ClusterConfig, NodeConfig, Role};
+pub use lakeshared_net::SESSION_OPTIONS;
 use lakeshared_net::{
     ANY_DATABASE_SUFFIX, CertificateAuthority, NetError, TOOL_APPLICATION_NAME,
     build_crypto_provider, derive_tool_password,
@@ -26,14 +27,6 @@ pub const SELECT_SNAPSHOT_LSN: &str = "SELECT current_setting('lakeshared.snapsh
 /// These clients verify the server's certificate instead. Their TLS library provides no binding.
 const CHANNEL_BINDING: ChannelBinding = ChannelBinding::Disable;
 
-/// They override the server's, the database's and the role's defaults, which could otherwise run a
-/// user's code as the superuser, or make a command fail.
-pub const SESSION_OPTIONS: &str = "\
-    --lakeshared.run_functions_as_owner=on --event_triggers=off --local_preload_libraries= \
-    --role=none --lakeshared.as_of= --lakeshared.columnar=off --exit_on_error=off \
-    --default_transaction_isolation=read\\ committed --default_transaction_read_only=off \
-    --standard_conforming_strings=on --statement_timeout=0 --lock_timeout=0 \
-    --transaction_timeout=0 --idle_in_transaction_session_timeout=0 --idle_session_timeout=0";
 /// It is no session option, so that `RESET` gives the path by which users name their tables.
 const RESTRICT_SEARCH_PATH: &str = "SET search_path = pg_catalog, pg_temp";
 const WRITER_TIMEOUT: Duration = Duration::from_secs(10);

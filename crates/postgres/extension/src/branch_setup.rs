@@ -2,29 +2,34 @@
 //! passwords and runs the initial script. It admits only tool sessions until then. After a crash, the
 //! next writer starts over.
 
-use std::ffi::{CStr, CString, c_int};
+use std::ffi::{CStr, CString, c_int, c_void};
+use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use lakeshared_config::{NodeContext, split_address};
 use lakeshared_extension_pages::stored_files::{flush_through, store_file};
 use lakeshared_extension_pages::text::read_c_string;
-use lakeshared_net::{ANY_DATABASE_SUFFIX, TOOL_APPLICATION_NAME, TOOL_ROLE, derive_tool_password};
+use lakeshared_net::{
+    ANY_DATABASE_SUFFIX, SESSION_OPTIONS, TOOL_APPLICATION_NAME, TOOL_ROLE, derive_tool_password,
+};
 use lakeshared_pgstate::{BRANCH_ERROR_PATH, BRANCH_SCRIPT_PATH};
 use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::prelude::*;
 
-use crate::tool_sessions::{is_tool_session, pg_be_scram_build_secret};
+use crate::tool_sessions::{
+    SCRIPT_SUFFIX, is_script_session, is_tool_session, pg_be_scram_build_secret,
+};
 
-/// They override the defaults that the owner of a database can set.
-const SESSION_SETTINGS: &str = "
-    SET ROLE NONE; SET search_path = pg_catalog, pg_temp; SET client_encoding = SQL_ASCII;
-    SET statement_timeout = 0; SET lock_timeout = 0; SET transaction_timeout = 0;
-    SET default_transaction_read_only = off; SET default_transaction_isolation = 'read committed';";
+/// Each session of the script holds a shared lock on this file, and deletes it if it ends inside a
+/// transaction. `psql` would succeed after such a rollback, at `\connect` and at its own end.
+const SCRIPT_SESSIONS_PATH: &str = "lakeshared.branch.sessions";
+const UNCOMMITTED_MESSAGE: &str =
+    "the script must commit each transaction before it ends or changes its connection";
 const SELECT_PREPARED_DATABASES: &str = "
     SELECT oid FROM pg_database WHERE datname IN (SELECT database FROM pg_prepared_xacts)";
 const ROLL_BACK_PREPARED: &str = r"
@@ -43,11 +48,6 @@ const REBUILD_STATISTICS: &str = r"
     \set ON_ERROR_STOP off
     SELECT format('ANALYZE %s', oid::regclass) FROM pg_class
     WHERE oid >= 16384 AND relkind IN ('r', 'm', 'p') AND relpersistence <> 't' AND NOT relispartition \gexec";
-/// `psql` would roll an open transaction back, and succeed. `DISCARD ALL` fails in one.
-const TRANSACTION_CHECK: [&str; 2] = [
-    r"--command=\warn the script must commit its last transaction:",
-    "--command=DISCARD ALL",
-];
 
 type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut pg_sys::Port, c_int)>;
 
@@ -97,6 +97,30 @@ unsafe extern "C-unwind" fn check_client(port: *mut pg_sys::Port, status: c_int)
             "the branch has not finished its initial script"
         );
     }
+    if is_script_session() && status == pg_sys::STATUS_OK as c_int && is_script_pending() {
+        register_script_session();
+    }
+}
+
+/// May raise errors.
+fn register_script_session() {
+    extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _: *mut c_void) {
+        // SAFETY: a backend has one thread.
+        if event == pg_sys::XactEvent::XACT_EVENT_ABORT && unsafe { pg_sys::proc_exit_inprogress } {
+            // Another session can have deleted it.
+            let _ = std::fs::remove_file(SCRIPT_SESSIONS_PATH);
+        }
+    }
+    match File::open(SCRIPT_SESSIONS_PATH).and_then(|file| file.lock_shared().map(|()| file)) {
+        // The lock ends with the process.
+        Ok(file) => std::mem::forget(file),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+            error!("{UNCOMMITTED_MESSAGE}")
+        }
+        Err(error) => error!("could not lock {SCRIPT_SESSIONS_PATH}: {error}"),
+    }
+    // SAFETY: the callback is a function that raises no error.
+    unsafe { pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut()) };
 }
 
 #[unsafe(no_mangle)]
@@ -138,7 +162,7 @@ fn run_scripts(node: &NodeContext) -> anyhow::Result<()> {
     run_statements(node, ANY_DATABASE_SUFFIX, &statements)?;
     let script = std::fs::read(BRANCH_SCRIPT_PATH)?;
     if !script.trim_ascii().is_empty() {
-        run_psql(node, "", &script, &TRANSACTION_CHECK, Stdio::null())?;
+        run_initial_script(node, &script)?;
         ensure!(
             select_databases(node, SELECT_PREPARED_DATABASES)?.is_empty(),
             "the script must commit its prepared transactions"
@@ -165,6 +189,18 @@ fn build_scram_secret(password: &str) -> anyhow::Result<String> {
     }
 }
 
+fn run_initial_script(node: &NodeContext, script: &[u8]) -> anyhow::Result<()> {
+    let sessions_file = File::create(SCRIPT_SESSIONS_PATH)?;
+    let mut command = build_psql_command(node, SCRIPT_SUFFIX)?;
+    run_psql(command.stdout(Stdio::null()), script)?;
+    // It waits until the backends have exited.
+    sessions_file.lock()?;
+    match std::fs::remove_file(SCRIPT_SESSIONS_PATH) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => bail!(UNCOMMITTED_MESSAGE),
+        result => Ok(result?),
+    }
+}
+
 /// Returns the OIDs that `query` selects.
 fn select_databases(node: &NodeContext, query: &str) -> anyhow::Result<Vec<String>> {
     let output = String::from_utf8(run_statements(node, ANY_DATABASE_SUFFIX, query)?)?;
@@ -173,23 +209,21 @@ fn select_databases(node: &NodeContext, query: &str) -> anyhow::Result<Vec<Strin
 
 /// Returns the rows of the results. `database` is an OID or [`ANY_DATABASE_SUFFIX`].
 fn run_statements(node: &NodeContext, database: &str, statements: &str) -> anyhow::Result<Vec<u8>> {
-    let script = format!("{SESSION_SETTINGS}\n{statements}\n");
-    let options = ["--quiet", "--tuples-only", "--no-align"];
-    run_psql(node, database, script.as_bytes(), &options, Stdio::piped())
+    let mut command = build_psql_command(node, database)?;
+    let options = format!("{SESSION_OPTIONS} --search_path=pg_catalog,pg_temp");
+    command
+        .args(["--quiet", "--tuples-only", "--no-align"])
+        .envs([("PGOPTIONS", &*options), ("PGCLIENTENCODING", "SQL_ASCII")])
+        .stdout(Stdio::piped());
+    run_psql(&mut command, format!("{statements}\n").as_bytes())
 }
 
-/// Returns the standard output, if `stdout` is a pipe. Commands in `options` run after `script`.
-fn run_psql(
-    node: &NodeContext,
-    application_suffix: &str,
-    script: &[u8],
-    options: &[&str],
-    stdout: Stdio,
-) -> anyhow::Result<Vec<u8>> {
+fn build_psql_command(node: &NodeContext, application_suffix: &str) -> anyhow::Result<Command> {
     let (host, port) = split_address(&node.address).context("the node's address has no port")?;
     // SAFETY: the postmaster sets this C string before it forks.
     let server_path = unsafe { CStr::from_ptr((&raw const pg_sys::my_exec_path).cast()) };
-    let mut child = Command::new(Path::new(server_path.to_str()?).with_file_name("psql"))
+    let mut command = Command::new(Path::new(server_path.to_str()?).with_file_name("psql"));
+    command
         .args([
             "--no-psqlrc",
             "--no-password",
@@ -197,7 +231,6 @@ fn run_psql(
             "--file=-",
             "--dbname=postgres",
         ])
-        .args(options)
         .envs([
             ("PGHOST", host),
             ("PGPORT", &port.to_string()),
@@ -210,9 +243,14 @@ fn run_psql(
         .env(
             "PGPASSWORD",
             derive_tool_password(&node.config.cluster_secret.0),
-        )
+        );
+    Ok(command)
+}
+
+/// Returns the standard output, if that of `command` is a pipe.
+fn run_psql(command: &mut Command, script: &[u8]) -> anyhow::Result<Vec<u8>> {
+    let mut child = command
         .stdin(Stdio::piped())
-        .stdout(stdout)
         .stderr(Stdio::piped())
         .spawn()
         .context("cannot start psql")?;

@@ -19,10 +19,14 @@ unsafe extern "C-unwind" {
     pub(crate) fn pg_be_scram_build_secret(password: *const c_char) -> *mut c_char;
 }
 
+/// It follows [`TOOL_APPLICATION_NAME`] in the sessions of a branch's initial script.
+pub(crate) const SCRIPT_SUFFIX: &str = "script";
+
 static PASSWORD: OnceLock<CString> = OnceLock::new();
 
 thread_local! {
     static IS_TOOL_SESSION: Cell<bool> = const { Cell::new(false) };
+    static IS_SCRIPT_SESSION: Cell<bool> = const { Cell::new(false) };
     static DATABASE_OID: Cell<Oid> = const { Cell::new(Oid::INVALID) };
     static ACCEPTS_ANY_DATABASE: Cell<bool> = const { Cell::new(false) };
 }
@@ -30,6 +34,10 @@ thread_local! {
 /// Returns whether the session's login needs the cluster secret.
 pub(crate) fn is_tool_session() -> bool {
     IS_TOOL_SESSION.get()
+}
+
+pub(crate) fn is_script_session() -> bool {
+    IS_SCRIPT_SESSION.get()
 }
 
 pub(crate) fn install_hooks(config: &ClusterConfig) {
@@ -59,6 +67,7 @@ unsafe extern "C-unwind" fn build_tool_secret(
             return null_mut();
         };
         IS_TOOL_SESSION.set(true);
+        IS_SCRIPT_SESSION.set(suffix == SCRIPT_SUFFIX);
         DATABASE_OID.set(suffix.parse().map_or(Oid::INVALID, Oid::from_u32));
         ACCEPTS_ANY_DATABASE.set(suffix == ANY_DATABASE_SUFFIX);
         pg_guard_ffi_boundary(|| pg_be_scram_build_secret(password.as_ptr()))
