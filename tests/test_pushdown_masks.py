@@ -141,6 +141,13 @@ def test_a_skipped_exists_raises_no_error_of_its_condition(session, table):
     assert_rows_of_pages(session, sql)
 
 
+@pytest.mark.xfail(reason="the first request does not mask the inputs of a full join", strict=False)
+def test_a_late_unmatched_row_of_a_full_join_can_be_excluded(session):
+    template = """SELECT l.id FROM (SELECT * FROM loans WHERE (id - 1) / {} >= 0) l
+        FULL JOIN dealers d ON d.id = l.id WHERE coalesce(l.id, 0) % 50 = 7"""
+    assert_rows_of_pages(session, template.format("divisor"), template.format("1"))
+
+
 def test_a_row_with_two_failing_pairs_is_not_counted_twice(session):
     sql = """SELECT count(*), count(CASE WHEN d.id <> 7 THEN matched.id END)
         FROM dealers d LEFT JOIN (

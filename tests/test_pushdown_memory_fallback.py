@@ -1,4 +1,4 @@
-"""A query whose rows cannot spill on scan nodes takes the row path, unless its role has a limit."""
+"""A query whose rows do not fit on scan nodes, and cannot spill, takes the row path."""
 
 import pytest
 from psycopg import errors
@@ -27,3 +27,18 @@ def test_a_join_key_beyond_the_nodes_memory_takes_the_row_path(start_cluster):
         session.execute("SET lakeshared.scan_memory_limit = '16MB'")
         with pytest.raises(errors.InsufficientResources, match="memory limit"):
             session.execute(SKEWED_SQL)
+
+
+@pytest.mark.parametrize("storage", ["MAIN", "EXTERNAL"])
+def test_own_writes_stay_compressed_or_count_for_the_nodes_memory(start_cluster, storage):
+    cluster = start_cluster(
+        "--readers=0", "--scan-nodes=1", "--config=scan.total_query_memory_mib=128"
+    )
+    cluster.query(f"""CREATE TABLE loans (id int, contract text STORAGE {storage});
+        INSERT INTO loans SELECT generate_series(1, 100000); ANALYZE loans""")
+    sql = "SELECT count(*), max(length(contract)) FROM loans WHERE contract LIKE '%1;%'"
+    with cluster.connect(columnar="prefer") as session, session.transaction():
+        session.execute("UPDATE loans SET contract = repeat(id % 10 || ';', 48000) WHERE id <= 500")
+        assert session.execute(sql).fetchall() == [(50, 96000)]
+        reason = list_columnar_scans(session, sql)[0].get("Row Path Reason", "")
+        assert ("PostgreSQL has sent" in reason) == bool(reason) == (storage == "EXTERNAL")

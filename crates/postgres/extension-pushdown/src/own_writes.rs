@@ -9,13 +9,14 @@ use std::collections::BTreeMap;
 
 use lakeshared_plan::{
     DataType, ErrorFunction, Expression, JoinKind, Plan, ScalarFunction, ScanColumn, TableScan,
+    count_row_bytes,
 };
 use lakeshared_types::Datum;
 use pgrx::PgMemoryContexts;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, BlockNumber, HeapTupleData, Oid, SnapshotData};
 
-use crate::executor::{MAX_LOCAL_BYTE_COUNT, count_row_bytes};
+use crate::executor::MAX_LOCAL_BYTE_COUNT;
 use crate::nodes::{Pointer, insert_unique};
 use crate::translate::{Unsupported, build_filter, copy_constant, open_locked_relation};
 
@@ -366,6 +367,16 @@ unsafe fn copy_row(
         );
         let copy_value = |column: &ScanColumn| match column.attribute_index {
             ScanColumn::ADDRESS_INDEX => address.clone(),
+            // A compressed value stays as small as in the page, where scan nodes also read it.
+            index
+                if !null_flags[index]
+                    && (*descriptor).attrs.as_slice(attribute_count)[index].attlen == -1
+                    && let pointer = values[index].cast_mut_ptr::<pg_sys::varlena>()
+                    && pgrx::varlena::varatt_is_4b_c(pointer) =>
+            {
+                let bytes = std::slice::from_raw_parts(pointer.cast(), pgrx::varsize_any(pointer));
+                Datum::Bytes(bytes.to_vec())
+            }
             index => copy_constant(
                 (!null_flags[index]).then_some(values[index]),
                 column.descriptor.type_oid.into(),

@@ -44,6 +44,7 @@ pub use postgres_function::{
     DatabaseLocale, FastPath, FunctionRequest, FunctionResponse, PostgresFunction, Program,
     ProgramBody,
 };
+pub use properties::count_row_bytes;
 pub use protocol::{
     CacheUse, DatumColumn, MEMORY_LIMIT_REASON, Query, ResultBatch, SCAN_SERVICE, ScanError,
     ScanRequest, ScanResponse, ScanStatistics, TierBytes,

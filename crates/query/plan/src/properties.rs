@@ -8,6 +8,15 @@ use crate::{
     ScalarFunction, TextFunction,
 };
 
+/// Returns the memory of a row of `Plan::Values`.
+pub fn count_row_bytes(row: &[Datum]) -> usize {
+    let get_size = |value: &Datum| match value {
+        Datum::Bytes(bytes) => size_of::<Datum>() + bytes.len(),
+        _ => size_of::<Datum>(),
+    };
+    row.iter().map(get_size).sum()
+}
+
 impl JoinKind {
     /// Tells whether the output for a probe row is independent of the other probe rows.
     pub fn is_streaming(self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use lakeshared_types::Datum;
+use lakeshared_plan::count_row_bytes;
 use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::{self, EState, Oid, PlanState, TupleTableSlot};
 
@@ -15,14 +15,6 @@ use crate::unguarded::{self, run_guarded};
 
 /// The limit for the local inputs of one scan, which are part of one message.
 pub const MAX_LOCAL_BYTE_COUNT: usize = 128 << 20;
-
-pub fn count_row_bytes(row: &[Datum]) -> usize {
-    let get_size = |value: &Datum| match value {
-        Datum::Bytes(bytes) => size_of::<Datum>() + bytes.len(),
-        _ => size_of::<Datum>(),
-    };
-    row.iter().map(get_size).sum()
-}
 
 struct Subplan {
     id: i32,

@@ -33,7 +33,7 @@ use pgrx::pg_sys::{CustomScanState, Oid, ScanState, TupleTableSlot};
 use pgrx::prelude::*;
 
 pub use self::catalog::register_invalidation_callback;
-pub use self::local_input::{MAX_LOCAL_BYTE_COUNT, count_row_bytes};
+pub use self::local_input::MAX_LOCAL_BYTE_COUNT;
 use self::scan::ColumnarScan;
 pub use self::switch::{
     get_invalidation_count, hash_parser_settings, install_executor_hooks,

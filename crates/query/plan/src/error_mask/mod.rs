@@ -86,7 +86,7 @@ impl MaskScope {
             Plan::Append(inputs) => MaskedRows::concatenate(Option::from_iter(
                 inputs.iter().map(|input| self.mask_plan(input, exclusion)),
             )?),
-            // It has evaluated all of its expressions once before its first row.
+            // It has evaluated all pairs of rows once before its first row.
             Plan::HashJoin { kind, .. }
                 if self == MaskScope::StreamingOperators && !kind.is_streaming() =>
             {

@@ -5,13 +5,13 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use lakeshared_engine::{ExecutionContext, NodeResources};
 use lakeshared_plan::{
     Plan, Query, QueryOrigin, ScanCounters, ScanError, ScanQueryState, ScanQueryStatus,
-    ScanStatistics,
+    ScanStatistics, count_row_bytes,
 };
 use lakeshared_scheduler::run_blocking;
 use lakeshared_types::{Lsn, Oid, RelationId, catch_panic};
@@ -21,6 +21,11 @@ use super::cost_history::{CostHistory, QueryShape};
 
 /// A queued query checks this often for cancellation, and for queries that have become idle.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The coordinator has about this many copies of a plan, which no operator reserves.
+const PLAN_COPY_COUNT: usize = 4;
+/// A plan whose copies need less is never refused.
+const MIN_LIMITED_PLAN_BYTES: usize = 4 << 20;
 
 pub struct AdmissionLimits {
     pub max_running_count: usize,
@@ -86,6 +91,8 @@ pub struct Admission {
     resources: Arc<NodeResources>,
     queries: Mutex<QueryList>,
     costs: CostHistory,
+    /// The memory of the rows in the plans of all queries. It has the same limit as their operators.
+    plan_bytes: AtomicUsize,
 }
 
 /// The handle of an admitted query. Dropping it admits the next one.
@@ -102,6 +109,7 @@ impl Admission {
             resources,
             queries: Mutex::default(),
             costs: CostHistory::default(),
+            plan_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -113,6 +121,7 @@ impl Admission {
         execute: impl FnOnce(&Permit<'_>) -> Result<ScanStatistics, ScanError>,
     ) -> Result<ScanStatistics, ScanError> {
         let arrival_time = Instant::now();
+        let _plan_reservation = self.reserve_plan_memory(&query.plan)?;
         let permit = self.acquire_permit(Arc::new(QueryEntry {
             arrival_time,
             lsn: query.lsn,
@@ -147,6 +156,30 @@ impl Admission {
             Err(_) => counters.error_count += 1,
         }
         result
+    }
+
+    /// A plan that waited for memory would keep its own, so it is refused.
+    fn reserve_plan_memory(&self, plan: &Plan) -> Result<impl Sized, ScanError> {
+        let byte_count = count_value_bytes(plan) * PLAN_COPY_COUNT;
+        let limit_bytes = self.limits.memory_limit_bytes;
+        let add_plan = |total_bytes: usize| {
+            Some(total_bytes + byte_count).filter(|&total_bytes| {
+                total_bytes <= limit_bytes || byte_count < MIN_LIMITED_PLAN_BYTES
+            })
+        };
+        if (self
+            .plan_bytes
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_plan))
+        .is_err()
+        {
+            self.queries.lock().counters.refusal_count += 1;
+            return Err(ScanError::Refused(format!(
+                "the rows that PostgreSQL has sent to a scan node need more than {limit_bytes} bytes"
+            )));
+        }
+        Ok(scopeguard::guard(&self.plan_bytes, move |total_bytes| {
+            total_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+        }))
     }
 
     pub fn get_counters(&self) -> ScanCounters {
@@ -256,6 +289,13 @@ impl Drop for Permit<'_> {
         queries.admitted.remove(&self.number);
         queries.admit_queries(self.admission.limits.max_running_count);
     }
+}
+
+fn count_value_bytes(plan: &Plan) -> usize {
+    let Plan::Values { rows, .. } = plan else {
+        return plan.list_inputs().into_iter().map(count_value_bytes).sum();
+    };
+    rows.iter().map(|row| count_row_bytes(row)).sum()
 }
 
 fn list_relations(plan: &Plan) -> Vec<RelationId> {
