@@ -6,6 +6,8 @@ import threading
 import time
 from contextlib import ExitStack
 
+import pytest
+
 from harness.cluster import list_paths, wait_until, watch_processes
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.store_proxy import record_store_requests
@@ -144,3 +146,13 @@ def test_writer_that_is_replaced_during_its_download_becomes_a_standby(start_clu
         assert process.poll() is None
         with cluster.connect() as connection:
             assert get_active_writer(cluster, connection) == "writer1"
+
+
+@pytest.mark.xfail(reason="the shutdown checkpoint needs a log majority", strict=False)
+def test_stop_without_a_log_majority_keeps_unlogged_rows(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=40s")
+    cluster.query(CREATE_SESSIONS)
+    cluster.kill_nodes("log1", "log2")
+    cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    assert cluster.query(COUNT_SESSIONS) == [(1000,)]

@@ -119,3 +119,12 @@ def test_an_older_snapshot_has_one_result_after_pg_surgery(cluster, session):
         session.execute(f"SET lakeshared.columnar = {mode}")
         counts.add(session.execute(sql).fetchone())
     assert len(counts) == 1
+
+
+@pytest.mark.xfail(reason="PostgreSQL computes all rows of a local input", strict=False)
+def test_row_of_a_local_input_that_the_join_excludes_raises_no_error(session):
+    session.execute("""CREATE TEMP TABLE rates (id int PRIMARY KEY, divisor int);
+        INSERT INTO rates SELECT id, id - 99 FROM generate_series(0, 5000) id; ANALYZE rates""")
+    sql = """SELECT count(*) FROM payments JOIN rates ON rates.id = payments.id % 10
+        WHERE 100 / divisor < 0 AND reference = 'P-7'"""
+    assert session.execute(sql).fetchall() == [(1,)]

@@ -102,3 +102,30 @@ def test_database_copy_that_fails_in_a_storage_outage_is_removed(start_cluster):
     cluster.start()
     sql = "SELECT pg_tablespace_size('pg_default') - sum(pg_database_size(oid)) FROM pg_database"
     assert query_when_available(cluster, sql)[0][0] < 1 << 20
+
+
+@pytest.mark.xfail(reason="a recalled cursor must spill its whole result", strict=False)
+def test_query_that_needs_memory_fails_no_cursor_of_another_session(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--config=scan.worker_threads=2",
+        "--config=scan.total_query_memory_mib=64",
+        "--config=scan.spill_mib=128",
+        "--set=lakeshared.aggregate_cache=off",
+        "--set=statement_timeout=60s",
+    )
+    cluster.query("""CREATE TABLE loans AS SELECT id, id % 5000 AS key, md5(id::text) AS name
+        FROM generate_series(1, 500000) id; ANALYZE loans""")
+    cursor_names = ["first_pairs", "second_pairs"]
+    with cluster.connect(columnar="require") as owner, cluster.connect(columnar="require") as other:
+        owner.execute("BEGIN; SET cursor_tuple_fraction = 1")
+        for name in cursor_names:
+            owner.execute(f"""DECLARE {name} NO SCROLL CURSOR FOR SELECT a.name, b.name
+                FROM loans a JOIN loans b USING (key) WHERE b.id <= 120000; FETCH {name}""")
+        # The build side has one key, so it cannot be partitioned. The probe is quadratic.
+        other.execute("SET statement_timeout = '8s'")
+        with suppress(psycopg.errors.QueryCanceled):
+            other.execute("""SELECT count(*) FROM loans a JOIN loans b
+                ON a.id / 1000000 = b.id / 1000000 AND a.name <> b.name WHERE b.id <= 330000""")
+        for name in cursor_names:
+            assert owner.execute(f"MOVE ALL {name}").rowcount == 11_999_999
