@@ -87,3 +87,14 @@ def test_many_subqueries_are_planned_in_about_the_time_without_scans(cluster, br
         for connection in [pages, columnar]:
             connection.execute("SET jit = off")
         assert measure_cpu_seconds(columnar, sql) < 1 + 8 * measure_cpu_seconds(pages, sql)
+
+
+def test_the_writes_of_a_statement_do_not_change_the_path_of_its_stable_function(cluster):
+    with cluster.connect(columnar="prefer") as connection:
+        connection.execute("""SET lakeshared.max_local_input_rows = 20;
+            SET max_parallel_workers_per_gather = 0""")
+        with connection.transaction(force_rollback=True):
+            connection.execute("""CREATE FUNCTION choose_amount(n int) RETURNS int STABLE
+                LANGUAGE sql AS 'SELECT amount FROM fees WHERE id > n * 0 GROUP BY 1 LIMIT 1'""")
+            sql = "UPDATE fees SET last_id = choose_amount(id) WHERE id <= 30 RETURNING last_id"
+            assert len(set(connection.execute(sql))) == 1

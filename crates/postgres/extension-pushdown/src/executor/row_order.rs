@@ -14,7 +14,7 @@ use crate::nodes::{Expr, Pointer, read_expressions, read_list};
 use crate::order_sensitivity::{can_equal_values_differ, is_aggregate_order_sensitive};
 
 /// Patch 0504 defines it.
-const EXEC_FLAG_CALLER_SNAPSHOT: i32 = 0x8000;
+pub const EXEC_FLAG_CALLER_SNAPSHOT: i32 = 0x8000;
 
 thread_local! {
     /// How many ColumnarScans this process has initialized. A plan that adds none is not searched.

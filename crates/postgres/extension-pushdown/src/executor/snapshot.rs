@@ -1,6 +1,10 @@
 //! Whether a log position can stand in for the executor's snapshot.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use lakeshared_types::Lsn;
+use pgrx::PgRelation;
 use pgrx::pg_sys::{self, SnapshotData};
 
 use crate::nodes::Pointer;
@@ -12,11 +16,36 @@ use crate::translate::open_locked_relation;
 /// Reading, sending and joining a row that the transaction has changed, as a multiple of `cpu_tuple_cost`.
 const CHANGED_ROW_COST_FACTOR: f64 = 5.0;
 
+/// The first estimate of the sent rows, by the snapshot's command ID and the table's OID.
+type SentRowCounts = BTreeMap<(pg_sys::CommandId, u32), f64>;
+
+thread_local! {
+    static SENT_ROW_COUNTS: RefCell<(pg_sys::LocalTransactionId, SentRowCounts)> = RefCell::default();
+}
+
+/// A statement's writes grow between its calls of a stable function, which sees none of them. All calls
+/// must use the same path, since pages can choose other rows than scan nodes.
+fn estimate_sent_rows_once(relation: &PgRelation, snapshot: Pointer<SnapshotData>) -> f64 {
+    // SAFETY: A backend that runs a query has a process entry.
+    let current_id = unsafe { (*pg_sys::MyProc).vxid.lxid };
+    let (key, row_count) = (
+        (snapshot.read().curcid, relation.oid().to_u32()),
+        estimate_sent_rows(relation),
+    );
+    SENT_ROW_COUNTS.with_borrow_mut(|(transaction_id, counts)| {
+        if std::mem::replace(transaction_id, current_id) != current_id {
+            counts.clear();
+        }
+        *counts.entry(key).or_insert(row_count)
+    })
+}
+
 /// Returns the LSN at which scan nodes see exactly the rows of the tables that `snapshot` sees, except
 /// for the transaction's own writes, or the reason why there is none.
 pub fn get_scan_lsn(
     relation_oids: impl IntoIterator<Item = pg_sys::Oid>,
     snapshot: Pointer<SnapshotData>,
+    is_caller_snapshot: bool,
     row_plan_cost: pg_sys::Cost,
 ) -> Result<Lsn, String> {
     if MODE.get() == ColumnarMode::Off {
@@ -43,7 +72,10 @@ pub fn get_scan_lsn(
     for leaf_oid in relation_oids {
         let relation = open_locked_relation(leaf_oid);
         has_committed_table |= !has_new_storage(&relation);
-        changed_row_count += estimate_sent_rows(&relation);
+        changed_row_count += match is_caller_snapshot {
+            true => estimate_sent_rows_once(&relation, snapshot),
+            false => estimate_sent_rows(&relation),
+        };
     }
     if !has_committed_table {
         return Err("this transaction has created or rewritten each scanned table".to_owned());

@@ -17,6 +17,7 @@ use super::constants::RuntimeConstant;
 use super::hidden_rows::has_row_security;
 use super::join_guards::JoinGuards;
 use super::local_input::LocalInputs;
+use super::row_order::EXEC_FLAG_CALLER_SNAPSHOT;
 use super::row_stream::RowStream;
 use super::rows::OutputLayout;
 use super::snapshot::get_scan_lsn;
@@ -92,6 +93,7 @@ impl ColumnarScan {
                     get_scan_lsn(
                         tables.flat_map(|table| &table.leaf_oids).copied(),
                         snapshot,
+                        (*executor).es_top_eflags & EXEC_FLAG_CALLER_SNAPSHOT != 0,
                         (*row_plan.read().plan).total_cost,
                     )
                 }

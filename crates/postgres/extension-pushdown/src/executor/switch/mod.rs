@@ -332,6 +332,7 @@ fn can_use_scan_nodes(execution: Pointer<QueryDesc>) -> bool {
                 get_scan_lsn(
                     table_oids,
                     snapshot,
+                    false,
                     (*(*execution.plannedstmt).planTree).total_cost,
                 )
                 .is_ok()
