@@ -142,14 +142,31 @@ def test_session_that_opens_during_a_cancelled_cut_over_does_not_stay_read_only(
     run_sql(migration.source, PAYMENT)
 
 
-def test_repeated_cut_over_detects_a_change_of_the_moved_source(cluster, stock_dsn):
-    migration = Migration(cluster, stock_dsn, "repeated", SCHEMA)
+@pytest.mark.parametrize(
+    ("job_count", "message"), [(8, "changed the source after"), (0, "cannot be verified")]
+)
+def test_repeated_cut_over_detects_a_change_of_the_source(cluster, stock_dsn, job_count, message):
+    migration = Migration(cluster, stock_dsn, f"repeated{job_count}", SCHEMA)
     migration.source = make_conninfo(migration.source, target_session_attrs="read-write")
-    for command in ["start", "cut-over", "cut-over"]:
-        migration.run_command(command)
+    migration.run_command("start")
+    migration.run_command("cut-over", f"--comparison-jobs={job_count}")
+    migration.run_command("cut-over")
     run_sql(migration.writable_source, "INSERT INTO payments VALUES (7)")
-    with pytest.raises(RuntimeError, match="changed the source after the cut-over"):
+    with pytest.raises(RuntimeError, match=message):
         migration.run_command("cut-over")
+
+
+def test_table_that_was_unlogged_for_a_time_is_always_compared(cluster, stock_dsn):
+    migration = start_migration(cluster, stock_dsn, "bulk_load")
+    for statement in [
+        "ALTER TABLE payments SET UNLOGGED",
+        PAYMENT,
+        "ALTER TABLE payments SET LOGGED",
+    ]:
+        run_sql(migration.source, statement)
+    with pytest.raises(RuntimeError, match=r"table public\.payments differ"):
+        migration.run_command("cut-over", "--comparison-jobs=0")
+    migration.run_command("cancel")
 
 
 def test_role_whose_default_keeps_the_source_writable_is_refused(cluster, stock_dsn):

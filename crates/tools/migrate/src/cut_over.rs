@@ -21,7 +21,7 @@ const LOCK_TIMEOUT_OPTION: &str = "--lock_timeout=60s";
 const SELECT_START_TIME: &str = "SELECT extract(epoch FROM backend_start)::text FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
 
 pub struct CutOverOptions<'a> {
-    /// The number of tables that are compared at once. 0 compares no replicated table.
+    /// The number of tables that are compared at once. 0 compares a replicated table only if it is new or rewritten.
     pub comparison_job_count: usize,
     pub ignores_schema_changes: bool,
     /// It receives the large objects.
@@ -63,7 +63,12 @@ impl Migration {
             Err(error) => error,
         };
         if !cut_over.has_sent_commit && cut_over.source_lock.unfreeze().is_ok() {
-            return Err(error);
+            return Err(match cut_over.source_lock.read_state() {
+                Ok(state) if state.is_read_only() => {
+                    error.context("the source stays read-only, as it was before this command")
+                }
+                _ => error,
+            });
         }
         // With new locks, no commit is in progress, of this command or of another one.
         drop(cut_over);
@@ -96,22 +101,10 @@ impl Migration {
         Ok(tables)
     }
 
-    /// Returns whether the slot has a change that the subscription has not confirmed.
-    fn has_unconfirmed_changes(&self) -> anyhow::Result<bool> {
-        let name = &self.name;
-        if self.read_slot()?.is_none() {
-            return Ok(false);
-        }
-        // The commit flushes the WAL of asynchronous commits.
-        self.source.run_script(&format!(
-            "SELECT pg_logical_emit_message(true, 'lakeshared', '');
-            SELECT pg_terminate_backend(active_pid, 30000) FROM pg_replication_slots WHERE slot_name = '{name}'"
-        ))?;
-        self.source.query_value(&format!(
-            "EXISTS (SELECT FROM pg_logical_slot_peek_binary_changes(
-                '{name}', NULL, NULL, 'proto_version', '1', 'publication_names', '{name}')
-            WHERE chr(get_byte(data, 0)) IN ('I', 'U', 'D', 'T'))"
-        ))
+    pub(crate) fn list_logged_tables(&self) -> anyhow::Result<Vec<Table>> {
+        let mut tables = self.source.list_tables()?;
+        tables.retain(|table| !table.is_unlogged);
+        Ok(tables)
     }
 }
 
@@ -177,8 +170,7 @@ impl<'a> CutOver<'a> {
         let migration = &self.attempt.migration;
         self.source_lock.mark_moved(None)?;
         let barrier = WriteBarrier::acquire(migration)?;
-        let mut tables = migration.source.list_tables()?;
-        tables.retain(|table| !table.is_unlogged);
+        let tables = migration.list_logged_tables()?;
         (migration.compare_tables(&barrier, &tables, self.options.comparison_job_count)).context(
             "cannot verify the cut-over that an earlier release has begun; `lakeshared migrate cancel` drops its subscription",
         )?;
@@ -207,6 +199,16 @@ impl<'a> CutOver<'a> {
 
         (self.report_step)("Comparing the tables");
         let checksums = migration.compare_data(&barrier, &tables, job_count)?;
+        if let Some(file_nodes) = subscription
+            .record
+            .file_nodes
+            .as_ref()
+            .filter(|_| job_count == 0)
+        {
+            let mut tables = migration.list_logged_tables()?;
+            tables.retain(|table| file_nodes.get(&table.oid) != Some(&table.file_node));
+            migration.compare_tables(&barrier, &tables, 1)?;
+        }
         let schema_hash = hash_schema(&migration.dump_schema()?);
         barrier.check_no_clients()?;
         // No lock stops `nextval`, so the sequences come last.
@@ -267,17 +269,25 @@ impl<'a> CutOver<'a> {
             self.options.comparison_job_count,
         )?;
         let schema_hash = hash_schema(&migration.dump_schema()?);
-        let has_row_changes =
-            !completion.has_compared_logged_tables && migration.has_unconfirmed_changes()?;
         let digest =
             checksums.compute_digest(&migration.read_source_sequences(true)?, &schema_hash);
-        (completion.source_digest).take_if(|expected| has_row_changes || *expected != digest);
+        (completion.source_digest).take_if(|expected| *expected != digest);
         let start_time: String = migration.target.query_value(SELECT_START_TIME)?;
         if completion.source_digest.is_some() && start_time != completion.writer_start_time {
             self.verify_unlogged_tables(&barrier)?;
             completion.writer_start_time = start_time;
         }
-        self.clean_up(barrier, completion)
+        // Without them in the digest, only the cluster can show that they are unchanged.
+        let mut result = Ok(Vec::new());
+        if !completion.has_compared_logged_tables {
+            let tables = migration.list_logged_tables()?;
+            result = migration.compare_tables(&barrier, &tables, self.options.comparison_job_count);
+        }
+        let barrier = self.clean_up(barrier, completion)?;
+        result.context(
+            "the cut-over has committed with --comparison-jobs 0, and cannot be verified now",
+        )?;
+        Ok(barrier)
     }
 
     /// A crash of the writer empties them. While the subscription exists, no command has told the

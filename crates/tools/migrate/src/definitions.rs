@@ -38,7 +38,10 @@ impl Migration {
     pub(crate) fn has_same_definitions(&self, record: &Record) -> anyhow::Result<bool> {
         let Some(properties_hash) = &record.properties_hash else {
             // As the earlier release that has started the migration dumped it.
-            let dump = (self.source.with_default_formats()).run_pg_dump(&["--schema-only"])?;
+            let source = (self.source.with_default_formats())
+                .without_option("--standard_conforming_strings=on")
+                .without_option("--quote_all_identifiers=off");
+            let dump = source.run_pg_dump(&["--schema-only"])?;
             return Ok(hash_schema(&dump) == record.schema_hash);
         };
         Ok(self.hash_properties()? == *properties_hash

@@ -122,6 +122,13 @@ impl Server {
         }
     }
 
+    pub(crate) fn without_option(&self, option: &str) -> Server {
+        Server {
+            options: self.options.replace(option, ""),
+            ..self.clone()
+        }
+    }
+
     pub(crate) fn with_setting(&self, name: &str, value: &str) -> Server {
         let value = value.replace('\\', "\\\\").replace(' ', "\\ ");
         self.with_options(&format!("--{name}={value}"))

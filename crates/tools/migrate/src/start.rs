@@ -120,7 +120,14 @@ impl Migration {
         let read_only = source_lock.read_state()?.get_original_read_only();
         drop(source_lock);
         let (schema, name) = (self.dump_schema()?, &self.name);
+        let tables = self.list_logged_tables()?;
         let record = Record {
+            file_nodes: Some(
+                tables
+                    .iter()
+                    .map(|table| (table.oid, table.file_node))
+                    .collect(),
+            ),
             source_system_id: Some(self.source_system_id),
             schema_hash: hash_schema(&schema),
             properties_hash: Some(properties_hash),

@@ -1,5 +1,7 @@
 //! The subscription on the cluster, and its slots and publication on the source.
 
+use std::collections::BTreeMap;
+
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +40,9 @@ pub(crate) struct Record {
     pub(crate) source_system_id: Option<i64>,
     pub(crate) schema_hash: String,
     pub(crate) properties_hash: Option<String>,
+    /// The `relfilenode` of each logged table of the source, by its OID. A table has another one after
+    /// `SET UNLOGGED`, and the rows that it has received until `SET LOGGED` are not replicated.
+    pub(crate) file_nodes: Option<BTreeMap<u32, u32>>,
     /// `start` has copied the database's `default_transaction_read_only`.
     pub(crate) has_copied_read_only: bool,
     pub(crate) completion: Option<Completion>,

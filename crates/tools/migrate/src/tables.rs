@@ -6,7 +6,8 @@ use crate::server::{Server, quote_identifier};
 
 /// A dump can change the order of an inheritance child's columns, so statements list them.
 const SELECT_TABLES: &str = "
-    SELECT pg_class.oid::int8, nspname AS schema_name, relname AS table_name, pg_class.oid::regclass AS display_name,
+    SELECT pg_class.oid::int8, relfilenode::int8 AS file_node,
+        nspname AS schema_name, relname AS table_name, pg_class.oid::regclass AS display_name,
         relpersistence = 'u' AS is_unlogged, coalesce(pg_table_size(pg_class.oid), 0) AS byte_count,
         coalesce(pg_relation_size(pg_class.oid), 0) / current_setting('block_size')::int AS block_count,
         ARRAY(SELECT json_build_array(attname, attgenerated <> '') FROM pg_attribute
@@ -25,6 +26,7 @@ const SELECT_TABLES: &str = "
 #[derive(Deserialize)]
 pub(crate) struct Table {
     pub(crate) oid: u32,
+    pub(crate) file_node: u32,
     schema_name: String,
     table_name: String,
     /// It is quoted by the keywords of the server's version, so it is only for messages.
@@ -35,7 +37,7 @@ pub(crate) struct Table {
     /// The name of each, and whether it is generated.
     columns: Vec<(String, bool)>,
     /// Planning a query of the table can call a function in its indexes or statistics, as the
-    /// superuser on the source. `COPY` of a whole table has no plan.
+    /// superuser on the source.
     pub(crate) has_planned_user_code: bool,
 }
 

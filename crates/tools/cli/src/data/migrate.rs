@@ -55,7 +55,7 @@ pub enum MigrateCommand {
     CutOver {
         #[command(flatten)]
         servers: Servers,
-        /// How many tables are compared at once. 0 skips the replicated tables.
+        /// How many tables are compared at once. 0 skips most replicated tables.
         #[arg(long, value_name = "COUNT", default_value_t = 8)]
         comparison_jobs: u8,
         /// Proceed although the source's schema has changed since the start.
