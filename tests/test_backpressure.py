@@ -63,6 +63,18 @@ def get_insert_lsn(cluster):
     return parse_lsn(cluster.query("SELECT pg_current_wal_insert_lsn()::text")[0][0])
 
 
+def test_vacuum_writes_nothing_beyond_the_limit(start_cluster):
+    cluster = start_cluster(*LIMIT_OPTIONS)
+    cluster.query("CREATE TABLE notes (note text); CREATE TABLE purged (id int PRIMARY KEY)")
+    cluster.query("INSERT INTO purged SELECT generate_series(1, 20000); DELETE FROM purged")
+    reach_write_limit(cluster)
+    start_lsn = get_insert_lsn(cluster)
+    with pytest.raises(errors.InsufficientResources):
+        cluster.query("VACUUM purged")
+    assert get_insert_lsn(cluster) - start_lsn < 20000
+    cluster.set_store_faults()
+
+
 def test_delayed_transaction_does_not_hold_a_buffer(start_cluster):
     cluster = start_cluster("--config=writer.bulk_publication_lag_mib=8", "--set=autovacuum=off")
     cluster.query(

@@ -1,8 +1,14 @@
 """Log nodes whose disks hang or are full."""
 
 import os
-from contextlib import suppress
+import shutil
+import subprocess
+import time
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+
+import psycopg
+import pytest
 
 from harness.cluster import list_paths, wait_until
 from harness.writer import query_when_available
@@ -35,3 +41,63 @@ def test_sessions_that_wait_for_a_hung_disk_end(start_cluster):
         60,
     )
     cluster.kill_nodes("log1")
+
+
+@contextmanager
+def mount_small_log_disks(cluster):
+    """Yields the data directories of the log nodes, which restart on them."""
+    nodes = cluster.list_nodes("log")
+    names = [node.name for node in nodes]
+    cluster.kill_nodes(*names)
+    with ExitStack() as stack:
+        for node in nodes:
+            directory = node.data_directory.resolve()
+            original_directory = directory.rename(directory.with_suffix(".original"))
+            directory.mkdir()
+            options = ["-t", "tmpfs", "-o", "size=160m,mode=700", "tmpfs", directory]
+            subprocess.run(["mount", *options], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+            shutil.copytree(original_directory, directory, dirs_exist_ok=True)
+            cluster.start_node(node.name)
+        stack.callback(cluster.kill_nodes, *names, "writer1", "writer2")
+        yield [node.data_directory for node in nodes]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+def test_full_log_disks_keep_the_writer_and_allow_an_election(start_cluster):
+    cluster = start_cluster(
+        FAST_STORE,
+        "--standby-writers=1",
+        "--config=log.segment_bytes=1048576",
+        "--config=log.lease=4s",
+    )
+    cluster.kill_nodes("writer2")
+    query_when_available(cluster, "SELECT pg_current_xact_id()")
+    cluster.query("SELECT pg_create_logical_replication_slot('idle', 'test_decoding')")
+    cluster.query("CREATE UNLOGGED TABLE sessions AS SELECT 1")
+    with mount_small_log_disks(cluster) as directories:
+        query_when_available(cluster, "SELECT pg_current_xact_id()")
+        cluster.start_node("writer2")
+        session = cluster.connect()
+        assert session.execute("TABLE sessions").fetchall() == [(1,)]
+        for directory in directories:
+            with (directory / "filler").open("wb") as file:
+                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - (62 << 20))
+        # Backpressure does not apply to these records, and each one fills a segment.
+        with pytest.raises(psycopg.OperationalError), cluster.connect() as connection:
+            for _ in range(20):
+                connection.execute("SELECT pg_create_restore_point('a'), pg_switch_wal()")
+        assert "the disk is full" in cluster.read_log("log1") + cluster.read_log("log2")
+        # An impaired writer with a ready standby would resign after 5 s.
+        time.sleep(8)
+        assert session.execute("TABLE sessions").fetchall() == [(1,)]
+        session.close()
+
+        drop_slots = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+        cluster.kill_nodes("writer1")
+        query_when_available(cluster, "SELECT 1")
+        cluster.kill_nodes("writer2", "log1", "log2", "log3")
+        for name in ["log1", "log2", "log3", "writer1"]:
+            cluster.start_node(name)
+        query_when_available(cluster, drop_slots)
+        assert cluster.query("TABLE pg_replication_slots") == []

@@ -89,7 +89,7 @@ impl Lease {
         }
     }
 
-    pub(crate) fn can_vote(&self, writer: WriterId, now: Duration) -> bool {
+    pub fn can_vote(&self, writer: WriterId, now: Duration) -> bool {
         now >= self.expiry.max(self.vote_expiry) || self.find_ballot(writer).is_some()
     }
 

@@ -108,7 +108,7 @@ pub(crate) extern "C-unwind" fn check_write(message_size: usize) {
 /// Waits until the transaction's newest record is within its limit, or an interrupt is pending.
 pub(crate) fn delay_transaction() {
     // A query that only prunes pages is not delayed.
-    if !(has_xid() || is_bulk_transaction()) || !can_delay_process() {
+    if !can_delay_process() || !(has_xid() || is_bulk_transaction() || is_vacuum()) {
         return;
     }
     // SAFETY: the variable belongs to this thread.
@@ -132,13 +132,19 @@ pub(crate) fn delay_transaction() {
 /// Excludes processes without a transaction, such as the checkpointer, and a vacuum that blocks
 /// readers in order to truncate its table.
 fn can_delay_process() -> bool {
-    // SAFETY: a process with a transaction has a `PGPROC`, and only it changes these flags.
+    // SAFETY: both belong to this thread.
     unsafe {
         pg_sys::IsTransactionState()
             && !is_committing()
-            && (u32::from((*pg_sys::MyProc).statusFlags) & pg_sys::PROC_IN_VACUUM == 0
+            && (!is_vacuum()
                 || pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK == 0)
     }
+}
+
+/// The process must have a transaction.
+fn is_vacuum() -> bool {
+    // SAFETY: a process with a transaction has a `PGPROC`, and only it changes these flags.
+    unsafe { u32::from((*pg_sys::MyProc).statusFlags) & pg_sys::PROC_IN_VACUUM != 0 }
 }
 
 /// Call this after the commit record of a transaction with an XID. No client repeats the batches of

@@ -143,6 +143,12 @@ fn apply_requests(
     acceptor.raise_required_lsn(node.get_required_lsn());
     let now = read_boot_clock();
     for request in requests {
+        if let Request::Probe(writer) = request
+            && writer != acceptor.get_ballot().writer
+            && (acceptor.get_lease_mut()).access_lease(|lease| lease.can_vote(writer, now))
+        {
+            acceptor.get_storage_mut().release_reserve();
+        }
         replies.extend(acceptor.handle_request(request, now)?);
     }
     // A refused request is answered at once. Subscribers need not wait for this node's own sync.

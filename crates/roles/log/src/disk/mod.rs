@@ -27,7 +27,9 @@ use lakeshared_types::Lsn;
 use self::files::rename_durably;
 pub(crate) use self::files::{remove_file_if_present, sync_directory};
 use self::polled_write::PolledWriter;
-use self::preallocation::{Preallocator, RESERVED_BYTES, Recycler};
+use self::preallocation::{
+    MIN_ELECTION_FREE_BYTES, Preallocator, RESERVED_BYTES, Recycler, check_free_space,
+};
 use self::segment::Frame;
 pub(crate) use self::segment::{SEGMENT_MAGIC, Segment};
 use self::segment_writer::SegmentWriter;
@@ -37,6 +39,10 @@ pub(crate) use self::view::{LogReader, LogView, ReadError};
 /// A larger write buffer is released after use.
 const RETAINED_BUFFER_BYTES: usize = 16 << 20;
 const FREE_SPACE_INTERVAL: Duration = Duration::from_millis(50);
+/// A larger write can extend its file far into the reserved space, so it checks the free space first.
+const LARGE_WRITE_BYTES: u64 = 8 << 20;
+/// How much WAL of a new term can use the reserved space.
+const TERM_RESERVE_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum DiskError {
@@ -70,6 +76,8 @@ pub(crate) struct DiskLog {
     start_lsn: Lsn,
     flush_lsn: Lsn,
     end_lsn: Lsn,
+    /// A segment that starts below this LSN can use the reserved space.
+    reserve_end_lsn: Lsn,
     failure: Option<String>,
     /// The file system's free bytes, and when they were measured.
     free_space: (u64, Instant),
@@ -114,6 +122,7 @@ impl DiskLog {
             start_lsn,
             flush_lsn: end_lsn,
             end_lsn,
+            reserve_end_lsn: Lsn::INVALID,
             failure: None,
             free_space: measure_free_space(directory)?,
         })
@@ -145,6 +154,11 @@ impl DiskLog {
             state.corrupt_segments.retain(|&lsn| lsn >= self.start_lsn);
         }
         removed
+    }
+
+    /// Lets the entries that a full disk has refused use the reserved space, so that the node can vote.
+    pub(crate) fn release_reserve(&mut self) {
+        self.reserve_end_lsn = self.reserve_end_lsn.max(self.end_lsn);
     }
 
     /// Makes later appends go to a new segment.
@@ -199,6 +213,10 @@ impl DiskLog {
         if self.unwritten_frames.is_empty() {
             return Ok(());
         }
+        let byte_count = self.unwritten_frames.len() as u64;
+        if byte_count > LARGE_WRITE_BYTES {
+            check_free_space(&self.directory, self.get_reserved_bytes() + byte_count)?;
+        }
         // A write is never split. The margin keeps all but large ones inside the preallocated part.
         let switch_offset = self.settings.segment_bytes / 16 * 15;
         let active = match self.active.take() {
@@ -211,8 +229,16 @@ impl DiskLog {
         Ok(())
     }
 
+    /// Returns how much space the next write must leave free.
+    fn get_reserved_bytes(&self) -> u64 {
+        match self.flush_lsn < self.reserve_end_lsn {
+            true => MIN_ELECTION_FREE_BYTES,
+            false => RESERVED_BYTES,
+        }
+    }
+
     fn begin_segment(&self) -> io::Result<ActiveSegment> {
-        let spare = self.preallocator.take_segment()?;
+        let spare = self.preallocator.take_segment(self.get_reserved_bytes())?;
         let segment = Segment {
             start_lsn: self.flush_lsn,
             path: spare.path,
@@ -362,6 +388,9 @@ impl LogStorage for DiskLog {
         self.run_operation(true, |log| {
             history_file::save_history(&log.directory, log.log_id, &history)
         })?;
+        let term_start = history.find_term_at(Lsn::MAX);
+        self.reserve_end_lsn =
+            term_start.map_or(Lsn::INVALID, |start| start.start_lsn + TERM_RESERVE_BYTES);
         self.history = Arc::new(history);
         self.view.state.lock().history = self.history.clone();
         Ok(())

@@ -20,9 +20,11 @@ use super::files::{remove_file_if_present, rename_durably, sync_directory};
 use super::segment::SEGMENT_EXTENSION;
 use super::segment_writer::SegmentWriter;
 
-/// No segment is created with less free space. A node must be able to save a new term's history,
-/// because it trims only what a writer has told it is committed.
+/// Only an election creates a segment with less free space. It must succeed on a full disk, because a
+/// node trims only what a writer has told it is committed, and only a writer can drop a slot.
 pub(crate) const RESERVED_BYTES: u64 = 64 << 20;
+/// This leaves room for a term's history after one more segment of the default size.
+pub(super) const MIN_ELECTION_FREE_BYTES: u64 = 20 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Recovery deletes files with this extension.
 pub(super) const RECYCLED_EXTENSION: &str = "recycled";
@@ -89,7 +91,7 @@ impl Recycler {
     /// A recycled file loses its first frame durably before it is named as a segment again.
     fn prepare_segment(&self) -> io::Result<SpareSegment> {
         let Some((recycled_path, _)) = self.files.lock().pop_front() else {
-            return create_segment(&self.directory, self.segment_bytes);
+            return create_segment(&self.directory, self.segment_bytes, RESERVED_BYTES);
         };
         let mut writer = SegmentWriter::new(File::options().write(true).open(&recycled_path)?);
         writer.write_bytes(&[0])?;
@@ -132,18 +134,27 @@ impl Preallocator {
     }
 
     /// Does not wait for the thread: if no file is ready, it creates one that grows on demand.
-    pub(super) fn take_segment(&self) -> io::Result<SpareSegment> {
+    pub(super) fn take_segment(&self, reserved_bytes: u64) -> io::Result<SpareSegment> {
         match self.spares.try_recv() {
             Ok(Ok(spare)) => Ok(spare),
-            _ => create_segment(&self.recycler.directory, 0),
+            _ => create_segment(&self.recycler.directory, 0, reserved_bytes),
         }
     }
 }
 
-fn create_segment(directory: &Path, byte_count: u64) -> io::Result<SpareSegment> {
-    if measure_disk_space(directory)?.free_bytes < RESERVED_BYTES + byte_count {
-        return Err(io::ErrorKind::StorageFull.into());
+pub(super) fn check_free_space(directory: &Path, min_free_bytes: u64) -> io::Result<()> {
+    match measure_disk_space(directory)?.free_bytes < min_free_bytes {
+        true => Err(io::ErrorKind::StorageFull.into()),
+        false => Ok(()),
     }
+}
+
+fn create_segment(
+    directory: &Path,
+    byte_count: u64,
+    reserved_bytes: u64,
+) -> io::Result<SpareSegment> {
+    check_free_space(directory, reserved_bytes + byte_count)?;
     let path = create_segment_path(directory);
     let mut writer = SegmentWriter::new(File::create_new(&path)?);
     if let Err(error) = write_zeros(&mut writer, byte_count) {

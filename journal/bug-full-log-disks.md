@@ -1,0 +1,22 @@
+# A cluster with full log disks did not recover
+
+**Found by.** An independent tester (a model) of the log and the lease.
+
+**Symptom.** After backpressure had refused all writes, autovacuum filled the log's reserve. The slot that retained the WAL could then not be dropped.
+After a restart no writer was elected, so nothing was trimmed. With a standby, the writer resigned by itself, and reads ended too.
+
+**Cause.** Backpressure exempted the first MiB of each transaction without an XID, which includes the vacuum of each table. A full node answered
+no probe, because it could not sync the entries that it had refused, and it had no space for a new term's first record. The writer took the missing
+acknowledgements for a fault of its own connections.
+
+**Fix.** A vacuum waits at the limit for all writes, also before its first record. A log node uses its 64 MiB of reserved space, down to 20 MiB, for refused entries once
+another writer could get its vote, and for each term's first MiB. A write above 8 MiB is refused if it would take that space. A writer does not ask for a standby because of a log that has reported no free space.
+
+Trimming up to the manifests' LSN without a writer was rejected: a node can hold uncommitted entries of an old term below that LSN, and could then not truncate them.
+
+**Not fixed.** `pg_switch_wal()`, pruning by queries and one large record can still make a node refuse entries. Recovery then needs a restart of the writer, which empties unlogged tables.
+Below 20 MiB, other files on the disk must be deleted first. Each election can take a segment of the reserved space, so it allows about three.
+
+**Cost.** `VACUUM` fails with `53000` while writes are refused, whatever the table's size.
+
+**Test.** `test_vacuum_writes_nothing_beyond_the_limit` and `test_full_log_disks_keep_the_writer_and_allow_an_election`.
