@@ -54,7 +54,7 @@ def test_stop_that_waits_for_a_blocked_postmaster_loses_the_lease(start_cluster)
     os.mkfifo(rules_path)
     rules_path.chmod(0o666)
     try:
-        cluster.query("SELECT pg_reload_conf()")
+        os.kill(postmaster_pid, signal.SIGHUP)
         os.kill(cluster.get_node("writer1").pid, signal.SIGTERM)
         wait_for_standby_commit(cluster)
     finally:
