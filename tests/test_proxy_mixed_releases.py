@@ -29,7 +29,8 @@ def connect(cluster):
 
     def connect(is_previous, **parameters):
         faults.request_replacement = PREVIOUS_VERSION if is_previous else None
-        return psycopg.connect(dsn, user="clerk", password="secret", autocommit=True, **parameters)
+        parameters = {"user": "clerk", **parameters}
+        return psycopg.connect(dsn, password="secret", autocommit=True, **parameters)
 
     def is_listening():
         with suppress(psycopg.OperationalError), connect(False):
@@ -72,6 +73,17 @@ def test_statement_with_changed_columns_is_closed(cluster, connect, starts_on_pr
         cluster.query("ALTER TABLE loans DROP fee, ADD fee int")
         result = session.pgconn.exec_prepared(b"loans", [])
         assert result.error_field(pq.DiagnosticField.SQLSTATE) == b"26000"
+
+
+def test_default_role_moves_under_another_session_user(cluster, connect):
+    cluster.query("CREATE ROLE manager LOGIN SUPERUSER PASSWORD 'secret'")
+    cluster.query("ALTER ROLE manager SET role = auditor")
+    with closing(connect(True, user="manager")) as session:
+        session.execute("SET SESSION AUTHORIZATION clerk; RESET ROLE")
+        for is_previous in (True, False, False, True):
+            close_server_connection(connect, is_previous)
+            row = session.execute("SELECT session_user, current_user").fetchone()
+            assert row == ("clerk", "auditor")
 
 
 def test_session_with_changed_defaults_ends(cluster, connect):

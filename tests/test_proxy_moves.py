@@ -153,6 +153,78 @@ def test_setting_that_needed_another_role_moves(cluster, connect, role, last_com
     assert fetch_row(session, query) == expected_row
 
 
+@pytest.mark.parametrize("address", ["writer", "reader"])
+def test_escaped_application_name_moves(connect, address):
+    session, query = connect(address), "SHOW application_name"
+    for _ in range(2):
+        # The second value shows that the move has left the limit of 63 bytes in force.
+        session.execute(f"SET application_name = '{'я' * 40}'")
+        close_server_connection(connect, address)
+        assert fetch_row(session, query) == (r"\xd1\x8f" * 31,)
+
+
+@pytest.mark.parametrize("has_default_role", [False, True])
+def test_reset_role_under_another_session_user_moves(cluster, connect, role, has_default_role):
+    cluster.query(f"ALTER ROLE {role} SUPERUSER; CREATE ROLE {role}_user; CREATE ROLE {role}_group")
+    if has_default_role:
+        cluster.query(f"ALTER ROLE {role} SET role = {role}_group")
+    session, query = connect(), "SELECT session_user, current_user"
+    session.execute(f"SET SESSION AUTHORIZATION {role}_user; RESET ROLE")
+    expected_row = (f"{role}_user", f"{role}_group" if has_default_role else f"{role}_user")
+    assert fetch_row(session, query) == expected_row
+    close_server_connection(connect)
+    assert fetch_row(session, query) == expected_row
+    connect().close()
+    assert fetch_row(session, query) == expected_row
+
+
+def test_session_that_overrode_a_revoked_default_role_moves(cluster, connect, role):
+    cluster.query(f"CREATE ROLE {role}_group ROLE {role}")
+    cluster.query(f"ALTER ROLE {role} SET role = {role}_group")
+    session = connect()
+    session.execute("SET ROLE NONE")
+    cluster.query(f"REVOKE {role}_group FROM {role}")
+    close_server_connection(connect)
+    assert fetch_row(session, "SELECT current_user") == (role,)
+
+
+@pytest.mark.parametrize("address", ["writer", "reader"])
+def test_moves_to_a_reused_connection_leak_no_memory(cluster, connect, role, address):
+    cluster.query(f"ALTER ROLE {role} SUPERUSER; ALTER ROLE {role} SET work_mem = 700")
+    sessions = [connect(address, prepare_threshold=0) for _ in range(2)]
+    for assignment in ("app.tenant = 1", "TimeZone = 'Asia/Tokyo'", "LOCAL app.unset = 1"):
+        sessions[0].execute(f"SET {assignment}")
+
+    def measure_memory(round_count):
+        for session in sessions * round_count:
+            session.execute("SELECT 1")
+        query = "SELECT pg_backend_pid(), sum(used_bytes) FROM pg_backend_memory_contexts"
+        return fetch_row(sessions[0], query)
+
+    measure_memory(1)
+    (start_pid, start_bytes), (end_pid, end_bytes) = measure_memory(10), measure_memory(500)
+    assert end_pid == start_pid
+    assert end_bytes - start_bytes < 100_000
+
+
+@pytest.mark.parametrize("is_startup_option", [False, True])
+def test_relative_position_is_resolved_for_each_login(cluster, connect, role, is_startup_option):
+    cluster.query(f"ALTER ROLE {role} SUPERUSER")
+    parameters = {"options": "-c lakeshared.as_of=now()"} if is_startup_option else {}
+    if not is_startup_option:
+        cluster.query(f"ALTER ROLE {role} SET lakeshared.as_of = 'now()'")
+    query = "SHOW lakeshared.as_of"
+    first_session = connect("reader", **parameters)
+    first_row = fetch_row(first_session, query)
+    second_session = connect("reader", **parameters)
+    second_row = fetch_row(second_session, query)
+    assert second_row != first_row
+    second_session.execute("SET lakeshared.as_of = ''")
+    assert fetch_row(first_session, query) == first_row
+    second_session.execute("RESET lakeshared.as_of")
+    assert fetch_row(second_session, query) == second_row
+
+
 def test_reader_session_moves_under_a_serializable_default(cluster, connect, role):
     cluster.query(f"ALTER ROLE {role} SET default_transaction_isolation = serializable")
     session = connect("reader")
@@ -215,6 +287,38 @@ def test_statement_keeps_its_literals_and_result_columns(cluster, connect, role,
     assert result.get_value(0, 0) == r"Zürich\n".encode("latin1")
     assert result.get_value(0, 1) == b"2027-01-01 00:00:00"
     assert fetch_row(session, "SHOW TimeZone") == ("Asia/Tokyo",)
+
+
+@pytest.mark.parametrize(
+    ("source", "command", "expected_hour"),
+    [
+        ("", "SET search_path = public", b"15"),
+        ("", "SET search_path = pg_catalog, public", b"0"),
+        ("", "SET ROLE {role}_owner", b"0"),
+        ("", "SET ROLE {role}_group", b"15"),
+        ("FROM {role}", "SET ROLE {role}_group", b"0"),
+        ("FROM {role}", "SET search_path = public", b"15"),
+    ],
+)
+def test_literal_changes_only_if_postgresql_analyzes_again(
+    cluster, connect, role, source, command, expected_hour
+):
+    cluster.query(
+        f"""CREATE ROLE {role}_group ROLE {role}; CREATE ROLE {role}_owner ROLE {role};
+        CREATE SCHEMA AUTHORIZATION {role}_owner; CREATE TABLE {role} AS SELECT 1 AS id;
+        GRANT SELECT ON {role} TO PUBLIC; ALTER TABLE {role} ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY all_rows ON {role} USING (true)"""
+    )
+    query = f"SELECT extract(hour FROM timestamptz '2027-01-01' AT TIME ZONE 'UTC') {source}"
+    with psycopg.connect(cluster.dsn, user=role, password="secret", autocommit=True) as direct:
+        for session in (direct, connect()):
+            session.execute("SET TimeZone = 'Asia/Tokyo'")
+            session.pgconn.prepare(b"hour", query.format(role=role).encode())
+            session.execute(f"SET TimeZone = UTC; {command.format(role=role)}")
+            close_server_connection(connect)
+            session.execute("SELECT")
+            close_server_connection(connect)
+            assert session.pgconn.exec_prepared(b"hour", []).get_value(0, 0) == expected_hour
 
 
 def test_failed_deallocation_keeps_a_moved_statement(connect):

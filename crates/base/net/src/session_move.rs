@@ -37,7 +37,8 @@ pub struct SessionState {
     pub login: LoginState,
     pub session_role_oid: u32,
     pub current_role_oid: u32,
-    /// Those that the login or the session has changed, in the order of their application.
+    /// Those that the login or the session has changed, in the order of their application. A name
+    /// can occur twice, if the session has overridden its login's value.
     pub settings: Vec<Setting>,
     /// In the order of their names. That of the unnamed statement is empty.
     pub statements: Vec<Statement>,
@@ -103,6 +104,16 @@ pub struct Statement {
     /// The names and values of the settings that gave its literals their values. It is empty if the
     /// statement has been invalidated since.
     pub analysis_settings: Vec<(CString, CString)>,
+    pub analysis_conditions: AnalysisConditions,
+}
+
+/// PostgreSQL keeps the analysis of a statement only while these are unchanged.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct AnalysisConditions {
+    /// The resolved `search_path`, without the temporary schema, whose OID depends on the backend.
+    pub schema_oids: Vec<u32>,
+    /// The current role's OID and `row_security`, if row-level security affects the statement.
+    pub row_security: Option<(u32, bool)>,
 }
 
 /// The fields of a `pg_attribute` row that a result's description has.

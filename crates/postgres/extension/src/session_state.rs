@@ -120,10 +120,12 @@ pub(crate) fn is_session_setting(setting: &config_generic) -> bool {
 
 pub(crate) fn list_settings() -> Vec<*mut config_generic> {
     let mut count = 0;
-    // SAFETY: PostgreSQL returns `count` pointers.
+    // SAFETY: PostgreSQL returns a new array of `count` pointers.
     unsafe {
         let pointers = pg_sys::get_guc_variables(&mut count);
-        std::slice::from_raw_parts(pointers, count as usize).to_vec()
+        let settings = std::slice::from_raw_parts(pointers, count as usize).to_vec();
+        pg_sys::pfree(pointers.cast());
+        settings
     }
 }
 

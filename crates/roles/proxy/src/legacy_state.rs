@@ -27,6 +27,7 @@ const SET_QUERY: &str = "SELECT pg_catalog.set_config($1, $2, false)";
 const BEGIN_QUERY: &str = "BEGIN ISOLATION LEVEL READ COMMITTED";
 /// The proxy's queries have a name, so that they keep the client's unnamed statement.
 const STATEMENT_NAME: &str = "lakeshared-internal:proxy";
+const ROLE_NAME: &[u8] = b"role";
 const ENCODING_NAME: &[u8] = b"client_encoding";
 /// In a RowDescription, the bytes that follow a column's name, and the offsets of two fields in them.
 const COLUMN_BYTES: usize = 18;
@@ -97,7 +98,7 @@ impl LegacyState {
             }
         }
         // `session_authorization` resets `role`.
-        settings.sort_by_key(|(name, _)| name == b"role");
+        settings.sort_by_key(|(name, _)| name == ROLE_NAME);
         let mut statements = Vec::new();
         for (name, query) in queries {
             if let Some(description) = describe_statement(backend, &name).await? {
@@ -122,9 +123,13 @@ impl LegacyState {
         // It undoes a login trigger, whose first run is part of the state.
         frontend::query("DISCARD ALL", &mut backend.channel.output)?;
         backend.receive_reply(&mut BytesMut::new()).await?;
-        let (encoding_settings, other_settings): (Vec<_>, Vec<_>) = (self.settings.iter())
+        let (encoding_settings, mut other_settings): (Vec<_>, Vec<_>) = (self.settings.iter())
             .map(|(name, value)| (&name[..], value.as_deref()))
             .partition(|(name, _)| *name == ENCODING_NAME);
+        // `session_authorization` also overrides a default of `role`.
+        if other_settings.iter().all(|(name, _)| *name != ROLE_NAME) {
+            other_settings.push((ROLE_NAME, None));
+        }
         let text_encoding = [(ENCODING_NAME, Some(&self.encoding[..]))];
         apply_settings(backend, &[&text_encoding, &other_settings[..]].concat()).await?;
         for statement in &self.statements {

@@ -9,6 +9,7 @@ use lakeshared_net::session_move::{LoginDefault, LoginState, MESSAGE_TYPE};
 use pgrx::pg_sys::{GucSource, Oid, SysCacheIdentifier};
 use pgrx::prelude::*;
 
+use super::settings::has_default_as_of;
 use super::{MAX_STATE_BYTES, copy_string, decode_body, refuse_session, send_message};
 use crate::session_state::scan_by_oids;
 
@@ -77,7 +78,8 @@ pub(super) fn get_login_state() -> LoginState {
 pub(super) fn check_reuse(login: Option<&LoginState>) {
     let has_same_state = match login {
         Some(login) => *login == get_login_state(),
-        None => read_login_state() == get_login_state(),
+        // A reader resolves a relative time, such as `yesterday`, once for each login.
+        None => read_login_state() == get_login_state() && !has_default_as_of(),
     };
     let has_same_database =
         read_database_version().is_some_and(|version| Some(version) == DATABASE_VERSION.get());

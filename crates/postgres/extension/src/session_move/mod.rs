@@ -110,6 +110,7 @@ unsafe extern "C-unwind" fn handle_request(
 unsafe fn run_transaction<T>(statement_tag: NodeTag, operation: impl FnOnce() -> T) -> T {
     // SAFETY: the caller's guarantee.
     unsafe {
+        let caller_context = pg_sys::CurrentMemoryContext;
         pg_sys::StartTransactionCommand();
         assign_transaction_timeout(0, null_mut());
         if let Some(begin_statement) = reader_hooks
@@ -123,6 +124,8 @@ unsafe fn run_transaction<T>(statement_tag: NodeTag, operation: impl FnOnce() ->
         }
         let result = operation();
         pg_sys::CommitTransactionCommand();
+        // The commit has switched to `TopMemoryContext`, which is never reset.
+        pg_sys::CurrentMemoryContext = caller_context;
         result
     }
 }

@@ -1,6 +1,8 @@
 //! Reads and restores the settings of a session.
 
+use std::collections::BTreeSet;
 use std::ffi::{CStr, CString, c_int};
+use std::ops::Range;
 use std::ptr::null;
 
 use lakeshared_net::session_move::Setting;
@@ -18,6 +20,11 @@ const COUNTER_NAMES: [&CStr; 4] = [
 ];
 /// These come last, in this order, because the first resets the second.
 const ROLE_NAMES: [&CStr; 2] = [c"session_authorization", c"role"];
+const AS_OF_NAME: &CStr = c"lakeshared.as_of";
+/// Two logins can compute different values of these strings from the same text.
+const COMPUTED_NAMES: [&CStr; 2] = [c"DateStyle", AS_OF_NAME];
+/// The sources of a role's and a database's defaults, and of startup parameters.
+const LOGIN_SOURCES: Range<GucSource::Type> = PGC_S_GLOBAL..PGC_S_OVERRIDE;
 
 const _: () = assert!(Setting::SESSION_SOURCE == PGC_S_SESSION);
 
@@ -49,6 +56,43 @@ unsafe fn read_setting(pointer: *mut config_generic) -> Setting {
     }
 }
 
+/// Returns the value that `RESET` restores, if the login has set it. It omits an overridden value
+/// unless `COMPUTED_NAMES` has its name.
+///
+/// # Safety
+/// `pointer` must be a setting's.
+unsafe fn read_login_value(pointer: *mut config_generic) -> Option<Setting> {
+    // SAFETY: the caller's guarantee. Each of `COMPUTED_NAMES` is a string.
+    unsafe {
+        let setting = &*pointer;
+        if LOGIN_SOURCES.contains(&setting.source) {
+            return Some(read_setting(pointer));
+        }
+        if !LOGIN_SOURCES.contains(&setting.reset_source)
+            || !COMPUTED_NAMES.contains(&CStr::from_ptr(setting.name))
+        {
+            return None;
+        }
+        Some(Setting {
+            name: copy_string(setting.name),
+            value: copy_string(
+                (*pointer.cast::<pg_sys::config_string>())
+                    .reset_val
+                    .as_ref()?,
+            ),
+            source: setting.reset_source,
+            context: setting.reset_scontext,
+            role_oid: setting.reset_srole.to_u32(),
+        })
+    }
+}
+
+pub(super) fn has_default_as_of() -> bool {
+    // SAFETY: the library defines the setting on each server.
+    unsafe { read_login_value(find_setting(AS_OF_NAME)) }
+        .is_some_and(|setting| !setting.value.is_empty())
+}
+
 /// Omits those that follow the server's configuration. Returns `None` if the session has changed a
 /// setting that needs a privilege.
 pub(super) fn read_settings() -> Option<Vec<Setting>> {
@@ -59,12 +103,17 @@ pub(super) fn read_settings() -> Option<Vec<Setting>> {
         if is_session_setting(setting) && setting.context != GucContext::PGC_USERSET {
             return None;
         }
-        if is_session_setting(setting) || (PGC_S_GLOBAL..PGC_S_OVERRIDE).contains(&setting.source) {
+        // SAFETY: the same.
+        settings.extend(unsafe { read_login_value(pointer) });
+        if is_session_setting(setting) {
             // SAFETY: the same.
             settings.push(unsafe { read_setting(pointer) });
         }
     }
-    settings.sort_by_key(|setting| ROLE_NAMES.iter().position(|name| **name == *setting.name));
+    settings.sort_by_key(|setting| {
+        let role_index = ROLE_NAMES.iter().position(|name| **name == *setting.name);
+        (setting.source == PGC_S_SESSION, role_index)
+    });
     Some(settings)
 }
 
@@ -119,6 +168,7 @@ pub(super) fn set_temporary_value(name: &CStr, value: &CStr) {
     );
 }
 
+/// The session must not have changed any setting.
 pub(super) fn apply_settings(settings: &[Setting], unset_names: &[CString]) {
     for name in unset_names
         .iter()
@@ -127,21 +177,32 @@ pub(super) fn apply_settings(settings: &[Setting], unset_names: &[CString]) {
         reset_value(name);
     }
     for setting in settings {
-        let pointer = find_setting(&setting.name);
-        // SAFETY: the pointer is a setting's.
-        if !pointer.is_null() && unsafe { read_setting(pointer) } == *setting {
-            continue;
-        }
         if setting.source != PGC_S_SESSION {
+            let pointer = find_setting(&setting.name);
+            // SAFETY: the pointer is a setting's.
+            if !pointer.is_null() && unsafe { read_setting(pointer) } == *setting {
+                continue;
+            }
             // This login has computed another value, as for a `DateStyle` without an order. The
             // session's value becomes the backend's default.
             login::mark_outdated();
-            // SAFETY: the pointer is null or a setting's.
-            if unsafe { pointer.as_ref() }.is_some_and(is_session_setting) {
-                reset_value(&setting.name);
-            }
         }
         apply_setting(setting);
+    }
+    // One assignment can imply another: `session_authorization` sets `role`.
+    let session_pointers = BTreeSet::from_iter(
+        (settings
+            .iter()
+            .filter(|setting| setting.source == PGC_S_SESSION))
+        .map(|setting| find_setting(&setting.name)),
+    );
+    for pointer in list_settings() {
+        // SAFETY: no setting has been removed since `list_settings`, and each name is a C string.
+        unsafe {
+            if is_session_setting(&*pointer) && !session_pointers.contains(&pointer) {
+                reset_value(CStr::from_ptr((*pointer).name));
+            }
+        }
     }
 }
 
@@ -149,8 +210,21 @@ pub(super) fn apply_settings(settings: &[Setting], unset_names: &[CString]) {
 fn apply_setting(setting: &Setting) {
     let (mut previous_role, mut security_context) = (Oid::INVALID, 0);
     let changes_role = ROLE_NAMES.contains(&&*setting.name);
-    // SAFETY: the functions only copy variables, which an abort of the transaction restores.
+    let pointer = find_setting(&setting.name);
+    // SAFETY: the functions only copy variables, which an abort of the transaction restores. The pointer
+    // is null or a setting's, and only a placeholder, which is no name, can be removed.
     unsafe {
+        // PostgreSQL has truncated a name before its check hook, which can lengthen it: that of
+        // `application_name` escapes each non-ASCII byte. A second truncation would change it.
+        let name_flag =
+            (pointer.as_ref()).map_or(0, |setting| setting.flags & pg_sys::GUC_IS_NAME as c_int);
+        let toggle_name_flag = || {
+            if name_flag != 0 {
+                (*pointer).flags ^= name_flag;
+            }
+        };
+        toggle_name_flag();
+        scopeguard::defer! { toggle_name_flag(); }
         pg_sys::GetUserIdAndSecContext(&mut previous_role, &mut security_context);
         if !changes_role {
             let new_context = security_context | pg_sys::SECURITY_LOCAL_USERID_CHANGE as c_int;

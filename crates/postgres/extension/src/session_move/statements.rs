@@ -8,16 +8,15 @@ use std::collections::BTreeMap;
 use std::ffi::{CStr, CString, c_int, c_void};
 use std::ptr::null_mut;
 
-use lakeshared_net::session_move::{Column, Statement};
+use lakeshared_net::session_move::{AnalysisConditions, Column, Statement};
 use pgrx::pg_sys::{self, CachedPlanSource, Oid};
 use pgrx::{PgList, PgMemoryContexts, pg_guard};
 
 use super::copy_string;
 use super::settings::set_temporary_value;
 
-/// The analysis of a statement depends on these. PostgreSQL repeats it after a change of the first only.
-const ANALYSIS_SETTING_NAMES: [&CStr; 9] = [
-    c"search_path",
+/// The analysis of a statement depends on these, but PostgreSQL does not repeat it after their change.
+const ANALYSIS_SETTING_NAMES: [&CStr; 8] = [
     c"DateStyle",
     c"IntervalStyle",
     c"TimeZone",
@@ -32,8 +31,8 @@ const ANALYSIS_SETTING_NAMES: [&CStr; 9] = [
 struct ParseContext {
     uses_standard_strings: bool,
     analysis_settings: Vec<(CString, CString)>,
-    /// Whether the statement has not been analyzed since it was restored.
-    is_restored: bool,
+    /// Those of the previous backend, until the first analysis of a restored statement.
+    restored_conditions: Option<AnalysisConditions>,
     /// The nesting level of the settings that its running analysis uses.
     nesting_level: Option<c_int>,
 }
@@ -94,23 +93,57 @@ unsafe extern "C-unwind" fn record_parse(source: *mut CachedPlanSource) {
         let context = ParseContext {
             uses_standard_strings: pg_sys::standard_conforming_strings,
             analysis_settings: read_analysis_settings(),
-            is_restored: false,
+            restored_conditions: None,
             nesting_level: None,
         };
         insert_context(source, context);
     }
 }
 
+/// # Safety
+/// `path` must be null or valid.
+unsafe fn list_schema_oids(path: *const pg_sys::SearchPathMatcher) -> Vec<u32> {
+    // SAFETY: the caller's guarantee. The list holds OIDs.
+    unsafe {
+        let schemas = PgList::<Oid>::from_pg(path.as_ref().map_or(null_mut(), |path| path.schemas));
+        (schemas
+            .iter_oid()
+            .filter(|oid| !pg_sys::isTempNamespace(*oid)))
+        .map(Oid::to_u32)
+        .collect()
+    }
+}
+
+/// Returns whether `RevalidateCachedQuery` would keep an analysis with `conditions`.
+///
+/// # Safety
+/// A transaction must be open.
+unsafe fn are_conditions_current(conditions: &AnalysisConditions) -> bool {
+    // SAFETY: the caller's guarantee. The variables belong to this thread.
+    unsafe {
+        let path = pg_sys::GetSearchPathMatcher(pg_sys::CurrentMemoryContext);
+        let row_security = (pg_sys::GetUserId().to_u32(), pg_sys::row_security);
+        conditions.schema_oids == list_schema_oids(path)
+            && conditions
+                .row_security
+                .is_none_or(|previous| previous == row_security)
+    }
+}
+
 /// Gives the literals of a restored statement the values that they had in the previous backend.
 #[pg_guard]
 unsafe extern "C-unwind" fn start_analysis(source: *mut CachedPlanSource) {
-    let settings = CONTEXTS.with_borrow_mut(|contexts| {
+    let conditions = CONTEXTS.with_borrow_mut(|contexts| {
         let context = contexts.get_mut(&source)?;
         context.nesting_level = None;
-        let (name, search_path) = context.analysis_settings.first()?;
-        if !context.is_restored || get_value(name) != *search_path {
-            return None;
-        }
+        context.restored_conditions.clone()
+    });
+    // SAFETY: an analysis runs in a transaction.
+    if !conditions.is_some_and(|conditions| unsafe { are_conditions_current(&conditions) }) {
+        return;
+    }
+    let settings = CONTEXTS.with_borrow_mut(|contexts| {
+        let context = contexts.get_mut(&source)?;
         // SAFETY: `end_analysis` or the abort of the transaction ends the level.
         context.nesting_level = Some(unsafe { pg_sys::NewGUCNestLevel() });
         Some(context.analysis_settings.clone())
@@ -126,7 +159,7 @@ unsafe extern "C-unwind" fn start_analysis(source: *mut CachedPlanSource) {
 unsafe extern "C-unwind" fn end_analysis(source: *mut CachedPlanSource) {
     let nesting_level = CONTEXTS.with_borrow_mut(|contexts| {
         let context = contexts.get_mut(&source)?;
-        (context.analysis_settings, context.is_restored) = (read_analysis_settings(), false);
+        (context.analysis_settings, context.restored_conditions) = (read_analysis_settings(), None);
         context.nesting_level.take()
     });
     if let Some(nesting_level) = nesting_level {
@@ -180,6 +213,13 @@ unsafe fn read_statement(name: CString, pointer: *mut CachedPlanSource) -> Optio
             alignment: attribute.attalign as u8,
             storage: attribute.attstorage as u8,
         };
+        let conditions = context.restored_conditions.clone().or_else(|| {
+            source.is_valid.then(|| AnalysisConditions {
+                schema_oids: list_schema_oids(source.search_path),
+                row_security: (source.dependsOnRLS)
+                    .then_some((source.rewriteRoleId.to_u32(), source.rewriteRowSecurity)),
+            })
+        });
         Some(Statement {
             name,
             query: copy_string(source.query_string),
@@ -192,10 +232,11 @@ unsafe fn read_statement(name: CString, pointer: *mut CachedPlanSource) -> Optio
             }),
             has_fixed_columns: source.fixed_result,
             uses_standard_strings: context.uses_standard_strings,
-            analysis_settings: match source.is_valid || context.is_restored {
-                true => context.analysis_settings.clone(),
-                false => Vec::new(),
+            analysis_settings: match conditions {
+                Some(_) => context.analysis_settings.clone(),
+                None => Vec::new(),
             },
+            analysis_conditions: conditions.unwrap_or_default(),
         })
     })
 }
@@ -284,7 +325,7 @@ unsafe fn create_statement(statement: &Statement) -> *mut CachedPlanSource {
         let context = ParseContext {
             uses_standard_strings: statement.uses_standard_strings,
             analysis_settings: statement.analysis_settings.clone(),
-            is_restored: true,
+            restored_conditions: Some(statement.analysis_conditions.clone()),
             nesting_level: None,
         };
         insert_context(source, context);
