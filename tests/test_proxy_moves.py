@@ -90,6 +90,22 @@ def test_reload_during_a_move_applies_as_to_a_direct_session(
         change_setting(f"RESET {name}")
 
 
+def test_custom_setting_moves_after_a_reload_with_another_spelling(cluster, writer, connect):
+    session, query = connect(), "SELECT current_setting('app.region', true)"
+    session.execute("SELECT set_config('app.Region', 'north', false)")
+    close_server_connection(connect)
+    writer.execute("SET app.region = south")
+    writer.execute("ALTER SYSTEM SET app.region = south")
+    try:
+        writer.execute("SELECT pg_reload_conf()")
+        wait_until(lambda: cluster.query(query) == [("south",)], "it is reloaded")
+        assert fetch_row(session, query) == ("north",)
+    finally:
+        writer.execute("ALTER SYSTEM RESET app.region")
+        writer.execute("SELECT pg_reload_conf()")
+        wait_until(lambda: cluster.query(query) != [("south",)], "it is reloaded")
+
+
 def test_session_ends_if_its_database_name_has_another_meaning(cluster, connect):
     cluster.query("CREATE DATABASE ledger")
     session = connect(dbname="ledger")

@@ -86,7 +86,9 @@ impl Setting {
 
 impl PartialEq for Setting {
     fn eq(&self, other: &Setting) -> bool {
-        (&self.name, &self.value, self.source) == (&other.name, &other.value, other.source)
+        // A custom setting has the spelling of its first use, which can be in a configuration file.
+        (self.name.as_bytes()).eq_ignore_ascii_case(other.name.as_bytes())
+            && (&self.value, self.source) == (&other.value, other.source)
     }
 }
 
