@@ -4,14 +4,19 @@ import os
 import signal
 import threading
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
 
 from harness.cluster import list_paths, wait_until, watch_processes
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.store_proxy import record_store_requests
-from harness.writer import get_active_writer, pause_processes, query_when_available
+from harness.writer import (
+    get_active_writer,
+    pause_processes,
+    query_when_available,
+    wait_for_lease_expiry,
+)
 
 FAST_STORE = "--store-latency-ms=0..2"
 CREATE_SESSIONS = "CREATE UNLOGGED TABLE sessions AS SELECT generate_series(1, 1000) AS id"
@@ -148,9 +153,29 @@ def test_writer_that_is_replaced_during_its_download_becomes_a_standby(start_clu
             assert get_active_writer(cluster, connection) == "writer1"
 
 
+def test_stop_waits_for_a_log_majority(start_cluster):
+    cluster = start_cluster(FAST_STORE)
+    cluster.query(CREATE_SESSIONS)
+    writer_pid = cluster.get_node("writer1").pid
+    has_exited = watch_processes([writer_pid])
+    with closing(cluster.connect()) as session:
+        session.execute("CREATE TEMPORARY TABLE notes (id int); BEGIN; DELETE FROM sessions")
+        cluster.kill_nodes("log1", "log2")
+        wait_for_lease_expiry(cluster)
+        os.kill(writer_pid, signal.SIGTERM)
+        wait_for_message(cluster, "writer1", "received fast shutdown request")
+        # This outlasts every wait that writer.majority_timeout limits.
+        time.sleep(3)
+    cluster.start_node("log1")
+    wait_until(has_exited, "writer1 has exited")
+    wait_until(lambda: cluster.get_node("writer1").pid is None, "the lock of writer1 is free")
+    cluster.start()
+    assert cluster.query(COUNT_SESSIONS) == [(1000,)]
+
+
 @pytest.mark.xfail(reason="the shutdown checkpoint needs a log majority", strict=False)
 def test_stop_without_a_log_majority_keeps_unlogged_rows(start_cluster):
-    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=40s")
+    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=10s")
     cluster.query(CREATE_SESSIONS)
     cluster.kill_nodes("log1", "log2")
     cluster.run_local_command("stop", "writer1")

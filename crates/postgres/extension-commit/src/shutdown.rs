@@ -9,7 +9,7 @@ use lakeshared_types::Lsn;
 use nix::sys::signal::{SigHandler, Signal, signal};
 use pgrx::prelude::*;
 
-use crate::lease::wait_for_lease;
+use crate::lease::{has_held_lease, wait_for_lease};
 
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
 static HAS_FINISHED: AtomicBool = AtomicBool::new(false);
@@ -42,8 +42,11 @@ pub(crate) fn has_finished() -> bool {
 /// The checkpoint is an online one, because writing out a page can insert WAL.
 #[pg_guard]
 pub(crate) extern "C-unwind" fn write_last_checkpoint() {
-    // Fails if the streamer never started.
-    wait_for_lease();
+    // Fails if the streamer never starts. Otherwise the checkpoint waits for a log majority, until
+    // the launcher's deadline.
+    if !has_held_lease() {
+        wait_for_lease();
+    }
     let flags =
         pg_sys::CHECKPOINT_IMMEDIATE | pg_sys::CHECKPOINT_FORCE | pg_sys::CHECKPOINT_FLUSH_ALL;
     // SAFETY: this is the checkpointer, and recovery has ended, since the streamer runs.

@@ -15,7 +15,6 @@ use crate::bulk_rate::Pacer;
 use crate::descriptor_upgrade::DescriptorUpgrade;
 use crate::early_checkpoint::CheckpointTimer;
 use crate::ffi::{exit_as_crash, exit_if_postmaster_died, request_immediate_checkpoint};
-use crate::lease::MajorityWait;
 use crate::limits::WriteLimits;
 use crate::publisher::Publisher;
 use crate::shared::{Shared, get_shared};
@@ -85,7 +84,6 @@ struct Streamer {
     /// For how much of that time only renewals have kept the lease.
     renewal_only_duration: Duration,
     has_reported_extension: bool,
-    shutdown_wait: MajorityWait,
 }
 
 impl Streamer {
@@ -123,7 +121,6 @@ impl Streamer {
             last_progress: (Lsn::INVALID, Duration::ZERO),
             renewal_only_duration: Duration::ZERO,
             has_reported_extension: false,
-            shutdown_wait: MajorityWait::default(),
         })
     }
 
@@ -133,10 +130,6 @@ impl Streamer {
             if is_tick {
                 self.run_periodic_work();
                 self.report_log_extension();
-                anyhow::ensure!(
-                    !(shutdown::has_begun() && self.shutdown_wait.has_timed_out()),
-                    "a clean shutdown needs a majority of log nodes"
-                );
             }
             let flushed_lsn = self.proposer.get_flushed_lsn();
             self.batch_ends
