@@ -1,6 +1,6 @@
 # The date of the greatest `timestamptz` was out of range
 
-**Found by.** An independent tester (a model) of types and functions.
+**Found by.** An independent tester (a model).
 
 **Symptom.** East of UTC, `'294276-12-31 23:59:59+00'::date` of a column failed with `22008` on scan nodes.
 

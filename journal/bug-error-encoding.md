@@ -1,6 +1,6 @@
 # A scan node's error was garbled outside UTF-8
 
-**Found by.** An independent tester (a model) of types and functions.
+**Found by.** An independent tester (a model).
 
 **Symptom.** A failed cast quoted `zwÃ¯Â¿Â½lf` in `LATIN1`, and had the SQLSTATE `22021` in `EUC_JP`.
 

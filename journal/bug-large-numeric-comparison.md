@@ -1,6 +1,6 @@
 # Sorting a list of large numerics outlasted its cancellation
 
-**Found by.** An independent tester (a model) of scan nodes.
+**Found by.** An independent tester (a model).
 
 **Symptom.** With 20,000 constants such as `7e131000` in `IN`, a scan node used a whole core 20 s after the query was cancelled.
 

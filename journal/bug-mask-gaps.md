@@ -1,6 +1,6 @@
 # Rows that a query excludes still failed it
 
-**Found by.** Independent testers (models) of read-only SQL and of writes. The last two rows are from a model's reading of the code.
+**Found by.** Independent testers (models). The last two rows are from a model's reading of the code.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The rows in plans were outside a scan node's memory limits
 
-**Found by.** An independent tester (a model) of writes.
+**Found by.** An independent tester (a model).
 
 **Symptom.** Six transactions each updated 1,200 rows with a compressed value of 96 kB, and then scanned them. A scan node with limits of 384 MiB peaked at 2.4 GiB.
 

@@ -1,6 +1,6 @@
 # A comparison of records lost the collations of their fields
 
-**Found by.** An independent tester (a model) of pushdown.
+**Found by.** An independent tester (a model).
 
 **Symptom.** `(old_balance, old_state) < (new_balance, new_state)`, as two record values, failed with `42P22` if a late row was the first to compare the texts.
 

@@ -1,6 +1,6 @@
 # A write failed with the scan node of its subquery
 
-**Found by.** An independent tester (a model) of writes.
+**Found by.** An independent tester (a model).
 
 **Symptom.** `UPDATE` and `MERGE` with an aggregated subquery failed with `58000` after the loss of a scan node, and with `53000` if it lacked memory.
 
