@@ -8,7 +8,8 @@
 Nothing tested whether the server accepts connections.
 
 **Fix.** The deadline is part of the state machine's phase, and the term is abandoned before the supervisor waits for any process. All messages
-go through a bounded queue and a thread, for which no caller waits longer than 1 s. The launcher opens a test connection every 2 s, and a timeout impairs the writer.
+go through a bounded queue and a thread, for which no caller waits longer than 1 s. The launcher opens a test connection every 2 s, and a timeout impairs the writer
+unless the postmaster has started or reaped a process meanwhile. Without that exception, a tester deposed a healthy writer with a queue of 300 connecting clients.
 
 **Cost.** One short-lived backend every 2 s. Messages are dropped while standard error is blocked. A paused backend can still delay a clean stop until its deadline.
 

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 from contextlib import ExitStack, suppress
 
 import psycopg
@@ -86,3 +87,16 @@ def test_writer_with_blocked_standard_error_resigns(start_cluster):
                 os.write(pipe, b"\n")
         with block_disk_probe(directory):
             wait_for_standby_commit(cluster)
+
+
+def test_writer_that_answers_new_connections_slowly_keeps_its_term(start_cluster):
+    cluster = start_cluster(*OPTIONS, "--config=log.lease=10s")
+    cluster.kill_nodes("writer2")
+    start_standby(cluster)
+    with cluster.connect() as session:
+        session.execute("ALTER SYSTEM SET pre_auth_delay = 5")
+        session.execute("SELECT pg_reload_conf()")
+        # A blocked postmaster would lose its term within 12 s.
+        time.sleep(15)
+        session.execute("ALTER SYSTEM RESET pre_auth_delay")
+        session.execute("SELECT pg_reload_conf()")

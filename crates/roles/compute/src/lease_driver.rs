@@ -37,6 +37,8 @@ struct State {
     phase: Phase,
     leadership: Option<Arc<Leadership>>,
     has_fetch_failed: bool,
+    /// Of a server whose probe has yet to start.
+    postmaster_pid: Option<u32>,
     /// Exists while the server should accept connections.
     postmaster_probe: Option<Arc<PostmasterProbe>>,
     /// Of the last [`LeaseDriver::request_campaign`]. A node with a full disk makes no such call.
@@ -62,6 +64,7 @@ impl LeaseDriver {
                 phase: Phase::Standby,
                 leadership: None,
                 has_fetch_failed: false,
+                postmaster_pid: None,
                 postmaster_probe: None,
                 campaign_time: Duration::ZERO,
                 peer_time: None,
@@ -115,8 +118,8 @@ impl LeaseDriver {
         let has_disk_failed = self.disk_probe.has_failed_or_exceeded(WRITER_DISK_TIMEOUT);
         if state.phase != Phase::Running || streamer_report.is_none() {
             state.postmaster_probe = None;
-        } else if state.postmaster_probe.is_none() {
-            state.postmaster_probe = PostmasterProbe::start(self.server_address.clone())
+        } else if let Some(pid) = state.postmaster_pid.take() {
+            state.postmaster_probe = PostmasterProbe::start(self.server_address.clone(), pid)
                 .inspect_err(|error| tracing::warn!(%error, "cannot probe the postmaster"))
                 .ok();
         }
@@ -178,9 +181,13 @@ pub(crate) struct HeldTerm {
 impl HeldTerm {
     pub(crate) fn enter_phase(&self, phase: Phase) {
         let state = &mut *self.driver.state.lock();
-        (state.phase, state.has_fetch_failed) = (phase, false);
+        (state.phase, state.has_fetch_failed, state.postmaster_pid) = (phase, false, None);
         state.leadership.take_if(|_| phase == Phase::Standby);
         self.driver.run_step(state);
+    }
+
+    pub(crate) fn set_postmaster_pid(&self, pid: u32) {
+        self.driver.state.lock().postmaster_pid = Some(pid);
     }
 
     pub(crate) fn has_resigned(&self) -> bool {

@@ -20,11 +20,11 @@ pub(crate) struct PostmasterProbe {
 }
 
 impl PostmasterProbe {
-    pub(crate) fn start(address: String) -> io::Result<Arc<PostmasterProbe>> {
+    pub(crate) fn start(address: String, pid: u32) -> io::Result<Arc<PostmasterProbe>> {
         let probe = Arc::<PostmasterProbe>::default();
         let weak_probe = Arc::downgrade(&probe);
         spawn_without_signals("postmaster-probe", move || {
-            repeat_probes(&address, &weak_probe)
+            repeat_probes(&address, pid, &weak_probe)
         })?;
         Ok(probe)
     }
@@ -36,9 +36,10 @@ impl PostmasterProbe {
 
 /// Only timeouts count, and only once a connection has succeeded: with its own `listen_addresses`,
 /// a server can be unreachable at `address`.
-fn repeat_probes(address: &str, probe: &Weak<PostmasterProbe>) {
+fn repeat_probes(address: &str, pid: u32, probe: &Weak<PostmasterProbe>) {
     let mut has_connected = false;
     while let Some(probe) = probe.upgrade() {
+        let fault_counts = read_page_fault_counts(pid);
         let result = connect_to_server(address).and_then(|mut stream| {
             has_connected = true;
             stream.set_read_timeout(Some(PROBE_TIMEOUT))?;
@@ -48,12 +49,22 @@ fn repeat_probes(address: &str, probe: &Weak<PostmasterProbe>) {
         let is_timeout = result.is_err_and(|error| {
             matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::WouldBlock)
         });
-        (probe.has_timed_out).store(is_timeout && has_connected, Ordering::Relaxed);
+        // The probe can also time out in a long queue of connections that the postmaster is serving.
+        let is_blocked = is_timeout && has_connected && read_page_fault_counts(pid) == fault_counts;
+        probe.has_timed_out.store(is_blocked, Ordering::Relaxed);
         // The next probe must be waiting when the postmaster resumes.
         if !is_timeout {
             std::thread::sleep(PROBE_INTERVAL);
         }
     }
+}
+
+/// Returns `minflt` and `cminflt`. They change whenever the process starts or reaps a child, but unlike
+/// its CPU time not when a signal interrupts a blocked call.
+fn read_page_fault_counts(pid: u32) -> Option<Vec<String>> {
+    let text = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let fields = text.rsplit_once(") ")?.1.split(' ');
+    Some(fields.skip(7).take(2).map(str::to_owned).collect())
 }
 
 fn connect_to_server(address: &str) -> io::Result<TcpStream> {

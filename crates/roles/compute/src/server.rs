@@ -25,6 +25,10 @@ impl Server {
         })
     }
 
+    pub(crate) fn get_postmaster_pid(&self) -> u32 {
+        self.postmaster.id()
+    }
+
     pub(crate) fn get_exit_status(&mut self) -> io::Result<Option<ExitStatus>> {
         self.postmaster.try_wait()
     }

@@ -153,6 +153,9 @@ impl Supervisor<'_> {
             cache.pass_to_command(&mut command)?;
         }
         let mut server = Server::start(command).context("cannot start PostgreSQL")?;
+        if let Some(term) = &term {
+            term.set_postmaster_pid(server.get_postmaster_pid());
+        }
         let start_time = Instant::now();
         let mut start_lsn = leadership
             .as_ref()
