@@ -6,12 +6,13 @@
 After a restart no writer was elected, so nothing was trimmed. With a standby, the writer resigned by itself, and reads ended too.
 
 **Cause.** Backpressure exempted the first MiB of each transaction without an XID, which includes the vacuum of each table. A full node answered
-no probe, because it could not sync the entries that it had refused, and it had no space for a new term's first record. The writer took the missing
-acknowledgements for a fault of its own connections.
+no probe, because it could not sync the entries that it had refused, and it had no space for a new term's first record. The standby counted
+full nodes as voters.
 
 **Fix.** A vacuum waits at the limit for all writes, also before its first record. A log node uses its 64 MiB of reserved space, down to 20 MiB, for refused entries once
-another writer could get its vote, and for each term's first MiB. A write above 8 MiB is refused if it would take that space. A writer does not ask for a standby because of a log that has reported no free space.
+another writer could get its vote, and for each term's first MiB. A write above 8 MiB is refused if it would take that space. A standby is ready only if the log nodes answer its probe, which full ones do not while the writer holds the lease.
 
+Relying on the free space in the writer's last acknowledgements failed in 4 of 5 runs of the test, because a disk can fill between two of them.
 Trimming up to the manifests' LSN without a writer was rejected: a node can hold uncommitted entries of an old term below that LSN, and could then not truncate them.
 
 **Not fixed.** `pg_switch_wal()`, pruning by queries and one large record can still make a node refuse entries. Recovery then needs a restart of the writer, which empties unlogged tables.

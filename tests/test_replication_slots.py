@@ -309,6 +309,8 @@ def receive_wal(cluster, directory):
 def test_new_physical_slot_keeps_its_wal_if_the_last_checkpoint_is_trimmed(cluster, tmp_path):
     cluster.query("CHECKPOINT")
     wait_for_trimming(cluster, write_wal(cluster, 20))
+    # pg_waldump reads the slot's first page from its start, so the log must begin before that page.
+    cluster.query("SELECT pg_logical_emit_message(true, 'padding', repeat('x', 20000))")
     create = "SELECT lsn FROM pg_create_physical_replication_slot('archive', true)"
     [(start_lsn,)] = cluster.query(create)
     [(end_lsn,)] = cluster.query("SELECT pg_create_restore_point('retained')")

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::{ClusterConfig, Role};
-use lakeshared_consensus::NodeId;
+use lakeshared_consensus::{NodeId, Reply, Request, WriterId};
 use lakeshared_net::NetError;
 use lakeshared_types::Lsn;
 
@@ -74,7 +74,7 @@ pub fn fetch_log_end_lsn(config: &ClusterConfig) -> Option<Lsn> {
 }
 
 /// Returns the log's commit LSN if the members that answer within `timeout` could elect a new writer.
-/// A member whose disk hangs does not answer.
+/// A member whose disk hangs, or is too full for the entries that it has received, does not answer.
 pub fn check_election(
     config: &ClusterConfig,
     record: &LogRecord,
@@ -83,6 +83,10 @@ pub fn check_election(
     let membership = &record.registry.membership;
     let fetch_status = |id: NodeId| {
         let node = &record.nodes[id.0 as usize];
+        let mut candidate = open_session(config, node, Purpose::Propose, timeout).ok()?;
+        let probe = Request::Probe(WriterId(rand::random()));
+        candidate.sender.send(&probe).ok()?;
+        candidate.receiver.receive_within::<Reply>(timeout).ok()?;
         let mut connection = open_session(config, node, Purpose::Status, timeout).ok()?;
         Some((id, connection.receiver.receive_within(timeout).ok()?))
     };

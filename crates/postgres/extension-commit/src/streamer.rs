@@ -212,12 +212,10 @@ impl Streamer {
             && (self.batch_ends.iter()).all(|&(_, deadline)| self.tick_time > deadline);
         (self.shared.positions.is_log_stalled).store(is_stalled, SeqCst);
         // Another writer would wait for a log node that catches up, but not for this one's backend
-        // or connections. Full disks would stop it too.
+        // or connections.
         let is_backend_stalled = visible_lsn < self.proposer.get_flushed_lsn()
             && self.last_progress.1 > BACKEND_STALL_TIMEOUT;
-        let are_appends_lost = is_stalled
-            && !self.proposer.has_recent_acknowledgements()
-            && self.proposer.get_free_bytes() > 0;
+        let are_appends_lost = is_stalled && !self.proposer.has_recent_acknowledgements();
         launcher_link::record_tick(is_backend_stalled || are_appends_lost);
     }
 
