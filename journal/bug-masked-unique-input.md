@@ -2,7 +2,8 @@
 
 **Found by.** A model's reading of the masks, while it fixed their other gaps.
 
-**Symptom.** A `count(*)` over a left join gave 2,157 instead of 2,000. The joined subquery had a unique key and an `EXISTS` whose condition failed for one row, and no expression read that row's columns.
+**Symptom.** A `count(*)` over a left join gave 2,156 instead of 2,000. The joined subquery had a unique key and an `EXISTS` whose filter failed for the matches of one row, and no expression read that row's columns.
+The new mask on the conditions of `EXISTS` had added a second trigger, since such a condition had raised its error before.
 
 **Cause.** A masked `EXISTS` repeats its outer row for each failing pair. The left join above relied on the unique key, and so took its own rows as certain.
 

@@ -148,14 +148,15 @@ def test_a_late_unmatched_row_of_a_full_join_can_be_excluded(session):
     assert_rows_of_pages(session, template.format("divisor"), template.format("1"))
 
 
-def test_a_row_with_two_failing_pairs_is_not_counted_twice(session):
+@pytest.mark.parametrize("divisor", ["l.id - 7", "o.dealer_id - 7"])
+def test_a_row_with_two_failing_pairs_is_not_counted_twice(session, divisor):
     sql = """SELECT count(*), count(CASE WHEN d.id <> 7 THEN matched.id END)
         FROM dealers d LEFT JOIN (
             SELECT id FROM loans l WHERE id < 50 AND EXISTS (SELECT FROM loans o
-                WHERE o.dealer_id = l.id AND o.id / {} > 0)
+                WHERE o.dealer_id = l.id AND o.id > l.id AND o.id / {} > 0)
         ) matched USING (id)"""
-    outcome = get_outcome(session, sql.format("(l.id - 7)"), set())
-    expected = get_outcome(session, sql.format("nullif(l.id - 7, 0)"), set())
+    outcome = get_outcome(session, sql.format(f"({divisor})"), set())
+    expected = get_outcome(session, sql.format(f"nullif({divisor}, 0)"), set())
     assert outcome == expected or outcome.sqlstate == "22012"
 
 
