@@ -8,7 +8,8 @@
 options before the zone of the role and the database.
 
 **Fix.** An initial value keeps its text. The first statement assigns it again with its original source, which also replaces the value that `RESET`
-restores. The same holds for `DateStyle` and for `ALTER ROLE ... SET`.
+restores. The same holds for `ALTER ROLE ... SET`.
+A date that is valid only in the session's `DateStyle` is still refused at login.
 
 **Cost.** None.
 

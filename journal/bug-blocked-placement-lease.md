@@ -7,10 +7,14 @@ Reads of a shard without followers hung.
 
 **Cause.** The lease was renewed through the object store for as long as its holder ran.
 
-**Fix.** The holder marks the lease as released while it is blocked: a command while a node that should stay does not answer, and a storage node while
-it reaches no log majority. It keeps working, and only a storage node with a repair takes a released lease. Safety does not depend on the lease.
+**Fix.** The holder stops renewing the lease while it is blocked: a command once the repair of a node that should stay is due, and a storage node
+while it reaches no log majority. It keeps working until a storage node takes the lease over. Safety does not depend on the lease.
+No move to a new node starts while a follower of either role is absent: it would wait for that follower, and delay its repair.
 
 **Rejected.** Letting a repair take a renewed lease would make healthy storage nodes take it from each other, and restart each other's waits.
+
+**Failed attempt.** The first fix marked the lease as released while its holder was blocked. A tester showed that nothing then ended the change of a
+command that was interrupted in that state.
 
 **Cost.** A command can now fail because a repair has replaced its change, and must then be repeated.
 

@@ -12,6 +12,10 @@ policy's table.
 **Fix.** The request says whether the plan has hidden rows. Its input then stays as it is, so a state can match only with the same filters and joins
 in the same order. Such a query contributes to no merged state, and uses no rule that combines rows of different LSNs.
 
+**Second attempt.** A tester of the fix timed a row version that a transaction had inserted and then hidden before its commit. Under hidden rows, a
+table's changes now cancel before any expression sees them. Without a policy, a role can still time a version that was overwritten before its commit,
+in a table that it may read whole.
+
 **Cost.** Under a policy or a barrier view, exact repeats are still cached, but new parameters, moving time bounds, and joins whose small side changed
 are scanned. The scan protocol has version 8. Between releases with versions 7 and 8, queries do not use the cache.
 

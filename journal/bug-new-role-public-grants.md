@@ -12,6 +12,9 @@ that `PUBLIC` can read now, or its current privileges with `lakeshared.current_p
 **Rejected.** The first fix refused every statement of such a role. That also refused the catalog queries that drivers send before the client can set
 `lakeshared.current_privileges`.
 
+**Second attempt.** A tester of the fix read a sequence, and logged in through a dropped user mapping, with `PUBLIC`'s former `USAGE`. The hook now
+removes that for relations and foreign servers.
+
 **Cost.** Such a role reads the newest catalogs once after each catalog change, and uses no parallel workers.
 
 **Test.** `test_new_role_lacks_the_revoked_privileges_of_public`.

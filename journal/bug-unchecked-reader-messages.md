@@ -18,6 +18,10 @@ has changed.
 **Rejected.** Checking at every `FETCH` would make plain cursors need a writer, and fail when their table is dropped. A list of functions alone is
 incomplete: `pg_input_is_valid` runs the check of a domain that only a value names.
 
+**Second attempt.** A tester of the fix bound a write under `as_of` and executed it after `RESET`, which read current rows under the earlier policies.
+That now fails with `40001`. The first fix also stayed in an `as_of` cursor's view after its `FETCH`, which failed the `COMMIT` of a current cursor.
+The view now returns, and does not move if an open cursor prevents it.
+
 **Cost.** For other roles than the bootstrap superuser, such a portal takes a round trip to the writer for each `FETCH`, fails with `57P03` without
 one, and can fail with `40001` after DDL on its tables.
 

@@ -98,6 +98,24 @@ def test_row_of_a_revoked_product_reaches_no_expression(connection):
     assert run_within_cpu_limit(connection, sql) == [(ROW_COUNT,)]
 
 
+def test_version_that_was_hidden_before_its_commit_reaches_no_expression(connection):
+    connection.execute("""
+        ALTER TABLE loans ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON loans USING (dealer = 0); SET ROLE analyst
+    """)
+    sql = f"SELECT {EXPENSIVE_SUM} FROM loans"
+    for _ in range(3):
+        connection.execute(sql)
+    connection.execute("""
+        RESET ROLE; INSERT INTO loans (id, dealer) VALUES (-3000, 0);
+        UPDATE loans SET dealer = 1 WHERE id = -3000; SET ROLE analyst
+    """)
+    assert connection.execute(sql).fetchall() == [(ROW_COUNT // 2,)]
+    # The expensive branch alone takes over twice as long as this.
+    [(cpu_micros,)] = connection.execute("SHOW lakeshared.last_scan_cpu_us")
+    assert int(cpu_micros) < 150_000
+
+
 def test_condition_does_not_suppress_the_error_of_a_policy(connection):
     connection.execute("""
         CREATE TABLE accounts AS SELECT 0 AS dealer; ANALYZE accounts;

@@ -107,6 +107,33 @@ def test_bound_command_does_not_run_in_the_view_of_a_held_cursor(writer, reader)
     assert execute_portal(reader)[b"C"] == b"COPY 0\0"
 
 
+def test_write_that_is_bound_in_the_past_does_not_run_in_the_present(scenario):
+    scenario.run_on_writer(GRANT_AS_OF)
+    scenario.reader.execute("CREATE TEMP TABLE copies (salary int)")
+    scenario.reader.execute("BEGIN")
+    scenario.set_as_of()
+    bind_portal(scenario.reader, "INSERT INTO copies SELECT salary FROM secrets")
+    scenario.run_on_writer("GRANT {user}_restricted TO {user}")
+    scenario.reader.execute("RESET lakeshared.as_of")
+    assert b"C40001" in execute_portal(scenario.reader).get(b"E", b"")
+
+
+@pytest.mark.parametrize("table", ["counter", "new_counter"])
+@pytest.mark.parametrize("option", ["", "WITH HOLD"])
+def test_earlier_cursor_with_a_function_does_not_disturb_a_current_one(scenario, table, option):
+    scenario.run_on_writer(
+        f"{GRANT_AS_OF}; SELECT 0 INTO new_counter; GRANT SELECT ON new_counter TO {{user}}"
+    )
+    scenario.reader.execute("BEGIN")
+    scenario.set_as_of()
+    scenario.reader.execute(f"DECLARE past CURSOR {option} FOR SELECT is_open() {ROWS}")
+    scenario.reader.execute("RESET lakeshared.as_of")
+    scenario.reader.execute(f"DECLARE present CURSOR WITH HOLD FOR TABLE {table}")
+    assert scenario.reader.execute("FETCH past").fetchall() == [(True,)]
+    scenario.reader.execute("COMMIT")
+    assert scenario.reader.execute("FETCH present").fetchall() == [(0,)]
+
+
 @pytest.mark.parametrize("call", COUNTER_CALLS)
 def test_earlier_cursor_does_not_read_with_later_memberships(scenario, call):
     scenario.run_on_writer(READ_COUNTER)
@@ -148,7 +175,10 @@ def test_new_role_lacks_the_revoked_privileges_of_public(writer, reader, uses_cu
     writer.execute(f"""
         CREATE TABLE {name} AS SELECT 1 AS id FROM generate_series(1, 9); ANALYZE {name};
         CREATE FUNCTION {name}() RETURNS int SECURITY DEFINER RETURN (SELECT max(id) FROM {name});
-        GRANT SELECT, SELECT (id) ON {name} TO PUBLIC
+        GRANT SELECT, SELECT (id) ON {name} TO PUBLIC;
+        CREATE SEQUENCE {name}_ids; CREATE FOREIGN DATA WRAPPER {name};
+        CREATE SERVER {name} FOREIGN DATA WRAPPER {name};
+        GRANT USAGE ON {name}_ids TO PUBLIC; GRANT USAGE ON FOREIGN SERVER {name} TO PUBLIC
     """)
     [(object_oid,)] = writer.execute("SELECT lo_from_bytea(0, 'secret')")
     writer.execute(f"GRANT SELECT ON LARGE OBJECT {object_oid} TO PUBLIC")
@@ -163,6 +193,9 @@ def test_new_role_lacks_the_revoked_privileges_of_public(writer, reader, uses_cu
     for sql in [f"SELECT id FROM {name}", f"SELECT {name}()", f"SELECT lo_get({object_oid})"]:
         with pytest.raises(errors.InsufficientPrivilege):
             reader.execute(sql)
+    sql = f"""SELECT has_sequence_privilege('{name}_ids', 'USAGE'),
+                     has_server_privilege('{name}', 'USAGE')"""
+    assert reader.execute(sql).fetchall() == [(False, False)]
     count_statistics = f"SELECT count(*) FROM pg_stats WHERE tablename = '{name}'"
     assert reader.execute(count_statistics).fetchall() == [(0,)]
 

@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -150,4 +151,23 @@ def test_isolated_holder_of_the_lease_does_not_block_its_own_repair(start_cluste
             lambda: holder_name not in wait_for_node_reports(cluster.config_path),
             f"{holder_name} is replaced",
             300,
+        )
+
+
+def test_change_of_an_interrupted_command_that_waits_for_a_node_is_cancelled():
+    with run_deployment("--option=repair.delay=1h", storage=3) as deployment:
+        wait_for_check(deployment, "")
+        deployment.stop_node("storage3")
+        command = [get_program("lakeshared"), "remove-nodes", "storage1"]
+        with subprocess.Popen([*command, f"--config={deployment.config_path}"]) as process:
+            try:
+                wait_until(lambda: count_log_entries(deployment, "Loading"), "the change has begun")
+                # The command notices the stopped node within this time.
+                time.sleep(4)
+            finally:
+                process.kill()
+        deployment.start_node("storage3")
+        wait_until(
+            lambda: count_log_entries(deployment, "resuming an interrupted change"),
+            "a storage node ends the change",
         )

@@ -57,9 +57,14 @@ pub enum MoveReason {
 pub(crate) fn plan_shards(observation: &Observation<'_>, detector: &Detector) -> ShardPlan {
     let plans = SHARDED_ROLES.map(|role| plan_role(observation, detector, role));
     let get_rank = |plan: &ShardPlan| match plan {
+        // A load needs the followers of both roles, so it would delay the repair of an absent one.
+        ShardPlan::Move {
+            reason: MoveReason::NewNode,
+            ..
+        } => (2, None),
         ShardPlan::Move { reason, .. } => (0, Some(*reason)),
         ShardPlan::Wait => (1, None),
-        ShardPlan::Keep => (2, None),
+        ShardPlan::Keep => (3, None),
     };
     plans.into_iter().min_by_key(get_rank).unwrap_or_default()
 }

@@ -10,11 +10,12 @@ use lakeshared_types::Lsn;
 use pgrx::PgList;
 use pgrx::prelude::*;
 
-use crate::view;
+use crate::{privileges, view};
 
 thread_local! {
-    /// The creation time of each portal that has not been executed, and the LSN of its plan.
-    static PORTALS: RefCell<HashMap<CString, (pg_sys::TimestampTz, Lsn)>> = RefCell::default();
+    /// The creation time of each portal that has not been executed, the LSN of its plan, and whether
+    /// `lakeshared.as_of` selected that.
+    static PORTALS: RefCell<HashMap<CString, (pg_sys::TimestampTz, Lsn, bool)>> = RefCell::default();
     /// The portal of the last Bind, until another statement begins or the session becomes idle.
     static LAST_PORTAL: Cell<pg_sys::Portal> = const { Cell::new(std::ptr::null_mut()) };
 }
@@ -55,7 +56,10 @@ pub(crate) unsafe extern "C-unwind" fn record_bound_portal(name: *const c_char) 
         if portal.queryDesc.is_null() && !list_relations(portal).is_empty() {
             let (lsn, mut portals) = (view::get_view_lsn(), PORTALS.take());
             portals.retain(|other, _| !pg_sys::GetPortalByName(other.as_ptr()).is_null());
-            portals.insert(CStr::from_ptr(name).to_owned(), (portal.creation_time, lsn));
+            portals.insert(
+                CStr::from_ptr(name).to_owned(),
+                (portal.creation_time, lsn, privileges::is_selected_lsn(lsn)),
+            );
             PORTALS.set(portals);
         }
     }
@@ -68,10 +72,12 @@ pub(crate) unsafe extern "C-unwind" fn record_bound_portal(name: *const c_char) 
 pub(crate) unsafe fn check_bound_portal(name: *const c_char) {
     // SAFETY: the caller's guarantee.
     let (portal, name) = unsafe { (pg_sys::GetPortalByName(name).as_ref(), CStr::from_ptr(name)) };
-    if let Some((creation_time, lsn)) = PORTALS.with_borrow(|portals| portals.get(name).copied())
+    if let Some((creation_time, lsn, is_earlier)) = PORTALS.with_borrow(|portals| portals.get(name).copied())
         && let Some(portal) = portal.filter(|portal| portal.creation_time == creation_time)
-        && view::list_invalidated_relations([lsn, view::get_view_lsn()])
-            .is_none_or(|oids| list_relations(portal).iter().any(|oid| oids.contains(oid)))
+        // The plan of an earlier view has the policies of the role's memberships at that time.
+        && (is_earlier && lsn != view::get_view_lsn()
+            || view::list_invalidated_relations([lsn, view::get_view_lsn()])
+            .is_none_or(|oids| list_relations(portal).iter().any(|oid| oids.contains(oid))))
     {
         ereport!(
             ERROR,

@@ -62,21 +62,31 @@ impl OpenRelation {
     }
 }
 
-/// Returns the open relations, or raises an error if one of them does not exist at `new_lsn`.
-pub(crate) fn check_open_relations(view_lsn: Lsn, new_lsn: Lsn) -> Vec<OpenRelation> {
-    let relations = list_open_relations();
+/// Returns one of `relations` that does not exist at `new_lsn`.
+fn find_conflict(relations: &[OpenRelation], view_lsn: Lsn, new_lsn: Lsn) -> Option<&OpenRelation> {
     if relations.is_empty() {
-        return relations;
+        return None;
     }
     let changed_oids = view::list_invalidated_relations([view_lsn, new_lsn]);
     let class_rows = LazyCell::new(|| class_rows::read_class_rows(new_lsn));
-    let conflict = relations.iter().find(|relation| {
+    relations.iter().find(|relation| {
         !relation.has_storage_at(new_lsn)
             || (changed_oids.as_ref()).is_none_or(|oids| oids.contains(&relation.oid))
                 && (class_rows.get(&relation.oid))
                     .is_none_or(|class| !relation.has_file_in_row(class, new_lsn))
-    });
-    if let Some(relation) = conflict {
+    })
+}
+
+/// Tells whether all open relations exist at `new_lsn`, whose history must be held.
+pub(crate) fn can_move_view(view_lsn: Lsn, new_lsn: Lsn) -> bool {
+    view::are_catalogs_equal(view_lsn, new_lsn)
+        || find_conflict(&list_open_relations(), view_lsn, new_lsn).is_none()
+}
+
+/// Returns the open relations, or raises an error if one of them does not exist at `new_lsn`.
+pub(crate) fn check_open_relations(view_lsn: Lsn, new_lsn: Lsn) -> Vec<OpenRelation> {
+    let relations = list_open_relations();
+    if let Some(relation) = find_conflict(&relations, view_lsn, new_lsn) {
         if drop_unnamed_portal(new_lsn) {
             return check_open_relations(view_lsn, new_lsn);
         }

@@ -21,8 +21,8 @@ use crate::shared::get_shared;
 use crate::storage_wait::{find_leader_number, set_needs_freshness, wait_for_storage};
 use crate::unguarded::{self, run_guarded};
 use crate::{
-    current_privileges, cursors, freshness, held_cursors, index_prefetch, portal_functions,
-    privileges, settings, toast, view,
+    current_privileges, cursors, freshness, held_cursors, index_prefetch, open_relations,
+    portal_functions, privileges, settings, toast, view,
 };
 
 /// A new session waits this long for the handshakes that would otherwise delay its first lookup.
@@ -37,7 +37,7 @@ thread_local! {
     static IS_VIEW_EARLIER: Cell<bool> = const { Cell::new(false) };
     /// False in login triggers and parallel workers, which ignore `lakeshared.as_of`.
     static HAS_BEGUN_STATEMENT: Cell<bool> = const { Cell::new(false) };
-    /// The view's LSN before a fetch from a `WITH HOLD` cursor moved it. Its history is held.
+    /// The view's LSN before a fetch moved it to that of its cursor. Its history is held.
     static SAVED_VIEW_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
     /// Whether the current statement has made the checks that a query needs.
     static IS_ACCESS_CHECKED: Cell<bool> = const { Cell::new(false) };
@@ -179,15 +179,27 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
             && (*statement.cast::<pg_sys::TransactionStmt>()).kind
                 == pg_sys::TransactionStmtKind::TRANS_STMT_COMMIT
         {
-            for name in portal_functions::list_holdable_cursors() {
-                let portal = pg_sys::GetPortalByName(name.as_ptr());
-                if let Some(lsn) = cursors::get_portal_lsn(portal)
-                    && needs_access_check(portal)
-                {
-                    check_portal_access(lsn);
-                }
-            }
+            check_holdable_cursors();
         }
+    }
+}
+
+/// Selects the view in which `COMMIT` stores the rows of the `WITH HOLD` cursors. No cursor can run in a
+/// view that is earlier than its LSN.
+fn check_holdable_cursors() {
+    let find_cursor = |name: &CString| {
+        // SAFETY: `name` is a C string, and a portal with an LSN has started its query.
+        unsafe {
+            let portal = pg_sys::GetPortalByName(name.as_ptr());
+            Some((cursors::get_portal_lsn(portal)?, needs_access_check(portal)))
+        }
+    };
+    let names = portal_functions::list_holdable_cursors();
+    let cursors = Vec::from_iter(names.iter().filter_map(find_cursor));
+    if let Some(&(lsn, _)) = cursors.iter().max()
+        && cursors.iter().any(|&(_, needs_check)| needs_check)
+    {
+        check_portal_access(lsn);
     }
 }
 
@@ -309,7 +321,13 @@ fn check_portal_access(lsn: Lsn) {
     let fresh_lsn = freshness::wait_for_fresh_lsn();
     VIEW_AS_OF.set(settings::get_as_of());
     if privileges::is_selected_lsn(lsn) {
-        IS_VIEW_EARLIER.set(true);
+        let view_lsn = view::get_view_lsn();
+        if !open_relations::can_move_view(view_lsn, lsn) {
+            // `check_late_query` refuses the portal's queries.
+            set_needs_freshness(false);
+            return use_portal_view(lsn);
+        }
+        SAVED_VIEW_LSN.set(Some(view_lsn).filter(|&view_lsn| view_lsn != lsn));
         privileges::move_to_earlier_view(lsn, fresh_lsn);
     } else {
         privileges::check_identity(fresh_lsn);
@@ -407,7 +425,7 @@ fn use_held_cursor_view(cursor: HeldCursor, replay_lsn: Lsn) {
     }
 }
 
-/// Leaves the view of a `WITH HOLD` cursor, which applies only to its own fetch.
+/// Leaves the view of a cursor, which applies only to its own fetch.
 fn restore_saved_view() {
     if let Some(lsn) = SAVED_VIEW_LSN.get() {
         view::move_view(lsn);

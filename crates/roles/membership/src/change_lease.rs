@@ -15,6 +15,7 @@ pub(crate) const PLACEMENT_LEASE: LeaseRecord = LeaseRecord("change-lease");
 pub(crate) const DOUBLING_LEASE: LeaseRecord = LeaseRecord("doubling-lease");
 /// A lease expires after this many consecutive polls find it unchanged.
 const EXPIRY_POLL_COUNT: u32 = 10;
+pub(crate) const EXPIRY_TIME: Duration = POLL_INTERVAL.saturating_mul(EXPIRY_POLL_COUNT);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ChangeLease {
@@ -95,23 +96,24 @@ impl LeaseRecord {
         self.hold_unless_blocked(bucket, lease, || false, operation)
     }
 
-    /// Like [`Self::hold_during`], but the lease is released while `is_blocked` returns true, so that a
-    /// storage node with a repair can take it. Until one does, `operation` continues.
+    /// Like [`Self::hold_during`], but the lease is not renewed while `is_blocked` returns true, so that a
+    /// storage node takes it over. Until one does, `operation` continues.
     pub fn hold_unless_blocked<T>(
         self,
         bucket: &Bucket,
         mut lease: ChangeLease,
-        is_blocked: impl Fn() -> bool + Send,
+        mut is_blocked: impl FnMut() -> bool + Send,
         operation: impl FnOnce() -> T,
     ) -> T {
         std::thread::scope(|scope| {
             let (_sender, receiver) = mpsc::channel::<()>();
             scope.spawn(move || {
-                let mut has_ended = false;
-                while !has_ended {
-                    has_ended =
+                while !lease.is_released {
+                    lease.is_released =
                         receiver.recv_timeout(POLL_INTERVAL) != Err(RecvTimeoutError::Timeout);
-                    lease.is_released = has_ended || is_blocked();
+                    if !lease.is_released && is_blocked() {
+                        continue;
+                    }
                     match self.store_if(bucket, lease, |stored| stored.holder_id == lease.holder_id)
                     {
                         Ok(true) => {}

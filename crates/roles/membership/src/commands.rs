@@ -1,16 +1,16 @@
 //! The operator's changes of the members.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ChangePhase, ClusterConfig, ConfigError, NodeConfig, SHARDED_ROLES};
 use lakeshared_log_client::list_members;
-use lakeshared_monitor::{Health, NodeReport, fetch_node_reports};
+use lakeshared_monitor::{Health, fetch_node_reports};
 use lakeshared_types::FORMAT_VERSION;
 
 use crate::change::Change;
-use crate::change_lease::PLACEMENT_LEASE;
+use crate::change_lease::{EXPIRY_TIME, PLACEMENT_LEASE};
 use crate::{ClusterRecord, load_topology};
 
 const MAX_CHANGE_ATTEMPT_COUNT: u32 = 4;
@@ -128,6 +128,36 @@ fn list_target_nodes(
     Ok(nodes)
 }
 
+/// Tells whether one of `nodes` has failed, and a repair will be due once the lease has expired.
+/// `failure_time` holds the start of the failure between calls.
+fn is_repair_due(
+    config: &ClusterConfig,
+    nodes: &[NodeConfig],
+    failure_time: &mut Option<Instant>,
+) -> bool {
+    let placement = config.get_placement();
+    let followers = Vec::from_iter(placement.list_all_nodes().into_iter().cloned());
+    let reports = fetch_node_reports(config, &followers);
+    let has_failed = |node: &NodeConfig| {
+        (reports.iter())
+            .any(|report| report.name == node.name && report.health == Health::Unavailable)
+    };
+    if !config.repair.enabled || !nodes.iter().any(has_failed) {
+        *failure_time = None;
+        return false;
+    }
+    let has_unserved_shard = |role| {
+        (placement.list_shards()).any(|shard| {
+            placement
+                .list_shard_followers(role, shard)
+                .into_iter()
+                .all(has_failed)
+        })
+    };
+    failure_time.get_or_insert_with(Instant::now).elapsed() + EXPIRY_TIME >= config.repair.delay
+        || SHARDED_ROLES.into_iter().any(has_unserved_shard)
+}
+
 /// Moves the shards to the nodes of [`list_target_nodes`]. It succeeds only if they serve.
 fn change_nodes(
     config: &ClusterConfig,
@@ -141,13 +171,9 @@ fn change_nodes(
     }
     let bucket = change.bucket.clone();
     let lease = PLACEMENT_LEASE.acquire(&bucket, timeouts.drain_timeout)?;
-    // The repair of a node that should stay takes precedence.
-    let has_failed_node = || {
-        let reports = fetch_node_reports(config, &nodes);
-        let is_failed = |report: &NodeReport| report.health == Health::Unavailable;
-        reports.iter().any(is_failed)
-    };
-    PLACEMENT_LEASE.hold_unless_blocked(&bucket, lease, has_failed_node, || {
+    let mut failure_time = None;
+    let blocks_repair = || is_repair_due(config, &nodes, &mut failure_time);
+    PLACEMENT_LEASE.hold_unless_blocked(&bucket, lease, blocks_repair, || {
         // A step can instead adopt that of the change which held the lease before.
         for _ in 0..MAX_CHANGE_ATTEMPT_COUNT {
             change.drain_followers(timeouts.drain_timeout)?;

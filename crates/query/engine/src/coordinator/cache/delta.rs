@@ -79,6 +79,15 @@ impl DeltaBuilder<'_, '_> {
     /// Every operator of `plan` passes [`has_delta_rule`].
     pub fn derive_delta(&mut self, plan: &Plan) -> Result<Delta> {
         Ok(match plan {
+            // A row version that came and went since the base LSN may never have been visible.
+            Plan::Scan(scan) if self.has_hidden_rows => {
+                match self.store_rows(vec![self.scan_changes(scan)])? {
+                    Some(delta) if delta.row_count > self.policy.max_cancelled_row_count => {
+                        return Err(create_refusal(TOO_MANY_ROWS));
+                    }
+                    delta => Vec::from_iter(delta.map(|delta| delta.rows)),
+                }
+            }
             Plan::Scan(scan) => vec![self.scan_changes(scan)],
             Plan::Values { .. } => Delta::new(),
             Plan::Append(inputs) => {
@@ -316,6 +325,11 @@ impl DeltaBuilder<'_, '_> {
     /// Returns `None` only if `plan` has the same rows as at the base LSN.
     fn store_delta(&mut self, plan: &Plan) -> Result<Option<StoredDelta>> {
         let delta = self.derive_delta(plan)?;
+        self.store_rows(delta)
+    }
+
+    /// No row of the result has both signs, unless it has over `max_cancelled_row_count` rows.
+    fn store_rows(&mut self, delta: Delta) -> Result<Option<StoredDelta>> {
         if delta.is_empty() {
             return Ok(None);
         }
