@@ -131,6 +131,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Component figures from a loaded machine](component-figures.md)
 - [The long differential run with nested queries](differential-run.md)
 - [Contradictions between the documents](document-contradictions.md)
+- [Promises that were weakened, and why](weakened-promises.md)
 - [Tests that were eased without a product change](eased-tests.md)
 - [Testing PostgreSQL's features on both scan paths](feature-testing.md)
 - [The first working version](first-working-version.md)
@@ -202,6 +203,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Open: two kinds of cleanup wait for something else](bug-deferred-cleanup.md)
 - [COMMIT checks deferred constraints in the current catalogs (open)](bug-deferred-constraint-catalogs.md)
 - [A deferred foreign key failed COMMIT under as_of](bug-deferred-key-under-as-of.md)
+- [A writer that was replaced during its download exited](bug-deposed-download.md)
 - [A deposed writer denied a prepared transaction](bug-deposed-writer-prepared.md)
 - [A `COMMIT` failed in a page read after `postgres_fdw` had committed](bug-descriptor-after-foreign-commit.md)
 - [The descriptor upgrade kept a subscription's worker slot](bug-descriptor-upgrade-worker-slot.md)
@@ -213,6 +215,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An election could end the log below a manifest](bug-election-below-manifest.md)
 - [A storage node could damage a cluster that was created in its emptied prefix](bug-emptied-prefix.md)
 - [Another reader imported the snapshot of an ended transaction](bug-ended-snapshot-import.md)
+- [A scan node's error was garbled outside UTF-8](bug-error-encoding.md)
 - [Below a small LIMIT, the error probe can be missing or slow (open)](bug-error-probe-below-limit.md)
 - [A columnar plan can raise an error that pages do not, or omit one (partly open)](bug-errors-depend-on-plan.md)
 - [A subquery's whole row had escaped field names](bug-escaped-field-names.md)
@@ -229,6 +232,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A scan node with a failed disk kept taking queries](bug-failed-scan-disk.md)
 - [An idle server with a failed disk kept its role](bug-failed-server-disk.md)
 - [An owner that could not upload kept its shards](bug-failing-owner.md)
+- [A failover needed the credential service](bug-failover-credentials.md)
 - [An outer join `ON false` tested every pair of rows](bug-false-join-condition.md)
 - [Two fault tests depended on the speed of their set-up](bug-fault-tests-setup-races.md)
 - [FETCH under as_of needed a writer after a role change](bug-fetch-needs-writer.md)
@@ -241,6 +245,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Running nodes served a discarded history](bug-forked-history.md)
 - [The planner hooks could read a freed path](bug-freed-path.md)
 - [A chain of full joins took exponential time](bug-full-join-chain.md)
+- [A cluster with full log disks did not recover](bug-full-log-disks.md)
 - [A spare with a full disk blocked the repair of the log](bug-full-spare.md)
 - [A restarted scan node could not start its function server](bug-function-server-restart.md)
 - [Each call of a SQL function leaked memory](bug-function-switch-memory.md)
@@ -253,6 +258,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A held whole row of pg_stats had the enum label of as_of](bug-held-statistics-row.md)
 - [The history checker's columnar reads took the row path](bug-history-checker-read-pages.md)
 - [Faults in snapshots, backups and old reads](bug-history-copies.md)
+- [A log node on a hung disk gained memory without bound](bug-hung-log-disk-memory.md)
 - [Hung log disks ignored `writer.majority_timeout`](bug-hung-log-disks.md)
 - [Hydration took memory outside the storage node's limits](bug-hydration-memory.md)
 - [An encoding error of `iceberg publish` named no column](bug-iceberg-encoding-error.md)
@@ -270,6 +276,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`remove-nodes` trusted a partitioned follower of an idle cluster](bug-idle-node-removal.md)
 - [An `IMMUTABLE` function in a reader's cursor saw newer rows](bug-immutable-function-snapshot.md)
 - [Import applied default privileges to the extension](bug-import-default-privileges.md)
+- [Only the exporting reader imported a snapshot that retention had passed](bug-import-outside-retention.md)
 - [Import ignored parts of the source's configuration](bug-import-source-settings.md)
 - [Import guessed the source's configuration directory](bug-import-unknown-configuration.md)
 - [A dump of an imported cluster did not load into PostgreSQL](bug-imported-dump.md)
@@ -283,10 +290,12 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A join that outputs compressed values was slow](bug-join-split-slowdown.md)
 - [A joined node uploaded without the cluster's KMS key](bug-joined-node-kms-key.md)
 - [A large column default exhausted the memory of every storage node](bug-large-column-default.md)
+- [Sorting a list of large numerics outlasted its cancellation](bug-large-numeric-comparison.md)
 - [The lease expired with every node healthy](bug-large-record-lease.md)
 - [Two optimizations ignored a lateral aggregate's row for no input](bug-lateral-default-outputs.md)
 - [A switchover emptied unlogged tables after log nodes were replaced](bug-lease-after-log-replacement.md)
 - [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
+- [A blocked writer kept its lease](bug-lease-without-progress.md)
 - [`ALTER SYSTEM SET dynamic_library_path` disabled every writer](bug-library-path-disables-writers.md)
 - [A `dynamic_library_path` with `$libdir` could still disable every writer](bug-library-path-search-error.md)
 - [One failed page ended a long listing](bug-listing-retries.md)
@@ -299,6 +308,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A restarted scan node refused a new table](bug-manifest-before-descriptor.md)
 - [Rows that a query excludes still failed it](bug-mask-gaps.md)
 - [A mask turned a failed build key into NULL](bug-masked-build-key.md)
+- [A left join repeated a row whose unique match was uncertain](bug-masked-unique-input.md)
 - [A materialized CTE was evaluated twice, with different rows](bug-materialized-cte.md)
 - [Membership commands reported success without a working node](bug-membership-commands.md)
 - [A failed membership change could not be reverted](bug-membership-revert.md)
@@ -319,6 +329,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A new role used `PUBLIC` grants that ended before it existed](bug-new-role-public-grants.md)
 - [Plans on pages relied on a constraint that was newer than the snapshot](bug-newer-primary-key.md)
 - [A notification failed a saved `COMMIT`](bug-notification-error-after-commit.md)
+- [`pg_column_size` inside a function saw a longer `numeric`](bug-numeric-header.md)
 - [A snapshot of nearly 2^31 transactions restarts its reader (open)](bug-old-snapshot-restarts-reader.md)
 - [An omitted column lost its Iceberg field ID](bug-omitted-column-field-id.md)
 - [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
@@ -339,15 +350,21 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A paused log node delayed a switchover](bug-paused-log-node-delays-switchover.md)
 - [Commands hung on a paused writer or reader](bug-paused-server-blocks-commands.md)
 - [Local times were an hour off with daylight saving time all year](bug-permanent-daylight-time.md)
+- [A new physical slot started at WAL that the log lacked](bug-physical-slot-start.md)
+- [The rows in plans were outside a scan node's memory limits](bug-plan-rows-memory.md)
 - [A plan switch used DDL from after the snapshot](bug-plan-switch-after-ddl.md)
 - [Polling waits hung without a log majority](bug-polling-waits.md)
 - [Prepared transactions refused every login](bug-prepared-locks.md)
 - [ROLLBACK PREPARED found its WAL segment removed](bug-prepared-wal-removed.md)
 - [The write probe accepted a follower that could not publish](bug-probe-stores-nothing.md)
 - [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
+- [A moved statement's literal took another time zone](bug-proxy-analysis-conditions.md)
+- [Valid sessions ended because their state read back differently](bug-proxy-equal-state.md)
 - [Valid logins through a proxy failed](bug-proxy-logins.md)
 - [Nobody noticed the lost host of a proxy or a server](bug-proxy-lost-hosts.md)
+- [Each move leaked 8 kB in the backend](bug-proxy-move-memory.md)
 - [A moved session silently changed](bug-proxy-moved-state.md)
+- [A login read at an earlier client's relative time](bug-proxy-relative-as-of.md)
 - [The proxy lost track of pending requests](bug-proxy-reply-order.md)
 - [A new login got a connection that the server would have refused](bug-proxy-reused-login.md)
 - [State that reached a proxy's next client](bug-proxy-session-leaks.md)
@@ -362,6 +379,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A reader created physical slots](bug-reader-physical-slot.md)
 - [A recheck read parameters and CTEs that nothing had set](bug-recheck-state.md)
 - [A recheck over `UNION ALL` skipped rows](bug-rechecked-union.md)
+- [A comparison of records lost the collations of their fields](bug-record-collation.md)
 - [A text filter was refused after its first row](bug-refusal-after-first-row.md)
 - [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
 - [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
@@ -413,6 +431,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`remove-nodes` succeeded without moving a shard](bug-skipped-placement-change.md)
 - [A log outage during the creation of a slot crashed the writer](bug-slot-creation-lock-queue.md)
 - [A slot filled the writer's disk](bug-slot-fills-writer-disk.md)
+- [A query whose rows all failed ran for minutes](bug-slow-failing-rows.md)
 - [Slow or lagging log nodes hung statements](bug-slow-log-hang.md)
 - [Many small uploads never finished over a slow link](bug-small-upload-livelock.md)
 - [A reader's snapshot had no pages after a log outage](bug-snapshot-before-log-outage.md)
@@ -424,6 +443,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Inserts into an SP-GiST index failed after a truncation in place](bug-spgist-page-hints.md)
 - [`GROUP BY` an expression also grouped by its columns](bug-split-groups.md)
 - [A SQL function on a reader kept its plan across DDL](bug-sql-function-plan.md)
+- [A statement's writes changed the result of its stable function](bug-stable-function-own-writes.md)
 - [A query in a `STABLE` function never switched its plan](bug-stable-function-switch.md)
 - [A tablespace's location keeps its files after a restart (open)](bug-stale-tablespace-location.md)
 - [A client that did not read blocked a clean stop](bug-stalled-client-blocks-stop.md)
@@ -463,9 +483,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Some objects were never deleted](bug-unfreed-objects.md)
 - [A join whose selective key is not hashed takes quadratic time (open)](bug-unhashed-join-key.md)
 - [Planning many subqueries took quadratic time](bug-union-planning-time.md)
+- [Stops and resignations emptied unlogged tables](bug-unlogged-rows-lost-at-stop.md)
 - [An unprepared query on a reader failed with `0A000` during DDL](bug-unnamed-statement-ddl.md)
 - [`lost+found` in a tablespace made a clean stop lose unlogged tables](bug-unreadable-tablespace-entry.md)
 - [Damaged log segments stayed unrepaired](bug-unscrubbed-segments.md)
+- [A join whose rows cannot spill failed under default settings](bug-unspillable-rows.md)
 - [A term that nobody won stopped a running writer](bug-unwon-term.md)
 - [`set-log-members` accepted members of which no majority could take WAL](bug-unwritable-target-majority.md)
 - [An aborted `ALTER TABLE` of 0.1.0 reached new images](bug-upgraded-aborted-descriptor.md)
@@ -488,4 +510,5 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A vote outlasted the writer's shorter lease](bug-vote-lease.md)
 - [Sessions hung behind a process that waited for the log](bug-waits-without-majority.md)
 - [A read of a warm stripe waited for the object store](bug-warm-stripe.md)
+- [A write failed with the scan node of its subquery](bug-write-subquery-scans.md)
 - [Settings of 0 were accepted](bug-zero-settings.md)
