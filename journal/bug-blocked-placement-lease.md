@@ -19,3 +19,4 @@ command that was interrupted in that state.
 **Cost.** A command can now fail because a repair has replaced its change, and must then be repeated.
 
 **Test.** `test_command_that_waits_for_a_lost_node_does_not_block_its_repair`, `test_isolated_holder_of_the_lease_does_not_block_its_own_repair`.
+`new_node_gets_no_shards_while_a_follower_of_another_role_is_absent` in the reconciler's simulation.

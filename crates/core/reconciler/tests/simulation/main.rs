@@ -209,3 +209,16 @@ fn degraded_spare_replaces_no_member() {
         assert!(world.log_members.contains(&healthy_name.to_owned()));
     }
 }
+
+#[test]
+fn new_node_gets_no_shards_while_a_follower_of_another_role_is_absent() {
+    let mut world = World::new(0, [3, 3, 3]);
+    world.run_seconds(10);
+    world.stopped_names.insert("storage1".to_owned());
+    let name = world.join_node(Role::Scan);
+    world.run_seconds(30);
+    assert_eq!(world.change_count, 0);
+    world.run_seconds(100);
+    let nodes = world.placement.list_serving_nodes(Role::Scan);
+    assert!(nodes.iter().any(|node| node.name == name));
+}
