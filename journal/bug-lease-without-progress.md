@@ -11,6 +11,8 @@ Nothing tested whether the server accepts connections.
 go through a bounded queue and a thread, for which no caller waits longer than 1 s. The launcher opens a test connection every 2 s, and a timeout impairs the writer
 unless the postmaster has started or reaped a process meanwhile. Without that exception, a tester deposed a healthy writer with a queue of 300 connecting clients.
 
+**Not fixed.** If only standard error is blocked, backends that log wait for it, and the writer keeps its lease.
+
 **Cost.** One short-lived backend every 2 s. Messages are dropped while standard error is blocked. A paused backend can still delay a clean stop until its deadline.
 
 **Test.** `tests/test_blocked_writers.py`, and the fault `BlockedServer` in the lease's simulation.

@@ -14,7 +14,7 @@ heartbeat, so the successor could not shut down. (2) Every resignation killed Po
 (4) The shutdown gave up after `writer.majority_timeout`.
 
 **Fix.** (1) For 10 s after a writer's stop, a log node treats any connected writer node as a running writer. (2) A writer whose only fault is storage
-resigns by a clean stop. (3) With a standby, the stop begins only once a test upload succeeds. Before the upload, the node records a checksum of
+resigns by a clean stop, if PostgreSQL shuts down within 10 s; without that limit, a tester's slow backend delayed a failover by 60 s. (3) With a standby, the stop begins only once a test upload succeeds. Before the upload, the node records a checksum of
 the files, and its next start uploads them if that record is still there. (4) The shutdown waits for a majority until the stop's deadline.
 
 Letting the standby take over in (3) was rejected: it restores service by losing the rows.

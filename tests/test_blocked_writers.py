@@ -1,12 +1,14 @@
 """A blocked postmaster, disk or logger does not keep a writer's lease."""
 
 import os
+import select
 import signal
 import subprocess
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import psycopg
+import pytest
 from psycopg.conninfo import make_conninfo
 
 from harness.cluster import get_program, wait_until
@@ -63,8 +65,9 @@ def test_stop_that_waits_for_a_blocked_postmaster_loses_the_lease(start_cluster)
             os.kill(postmaster_pid, signal.SIGKILL)
 
 
-def test_writer_with_blocked_standard_error_resigns(start_cluster):
-    cluster = start_cluster(*OPTIONS)
+@contextmanager
+def block_standard_error(cluster):
+    """Runs writer1 with a full pipe as its standard error, and writer2 as a standby."""
     cluster.kill_nodes("writer1", "writer2")
     directory = cluster.get_node("writer1").data_directory
     command = [get_program("lakeshared"), "node", "writer1", f"--config={cluster.config_path}"]
@@ -85,8 +88,24 @@ def test_writer_with_blocked_standard_error_resigns(start_cluster):
         with suppress(BlockingIOError):
             while True:
                 os.write(pipe, b"\n")
-        with block_disk_probe(directory):
-            wait_for_standby_commit(cluster)
+        yield
+
+
+def test_writer_with_blocked_standard_error_resigns(start_cluster):
+    cluster = start_cluster(*OPTIONS)
+    with (
+        block_standard_error(cluster),
+        block_disk_probe(cluster.get_node("writer1").data_directory),
+    ):
+        wait_for_standby_commit(cluster)
+
+
+@pytest.mark.xfail(reason="backends write to standard error themselves", strict=False)
+def test_blocked_standard_error_does_not_block_a_session_for_good(start_cluster):
+    cluster = start_cluster(*OPTIONS)
+    with block_standard_error(cluster), closing(cluster.connect()) as session:
+        session.pgconn.send_query(b"SELECT 1 / 0")
+        assert select.select([session.pgconn.socket], [], [], 15)[0]
 
 
 def test_writer_that_answers_new_connections_slowly_keeps_its_term(start_cluster):

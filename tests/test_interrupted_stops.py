@@ -99,6 +99,20 @@ def test_writer_that_resigns_for_lack_of_storage_passes_its_rows_on(start_cluste
         assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
 
 
+def test_backend_that_does_not_exit_delays_a_resignation_only_briefly(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--standby-writers=1")
+    cluster.kill_nodes("writer1", "writer2")
+    faults = LinkFaults()
+    with run_node_behind_proxies(cluster, "writer1", ["storage1", "storage2"], faults):
+        query_when_available(cluster, "SELECT pg_current_xact_id()")
+        cluster.query(CREATE_SESSIONS)
+        with closing(cluster.connect()) as session, pause_processes([session.info.backend_pid]):
+            log_offset = len(cluster.read_log("writer2"))
+            cluster.start_node("writer2")
+            faults.is_blocked = True
+            wait_for_message(cluster, "writer2", "elected", log_offset)
+
+
 def test_signalled_log_nodes_wait_for_the_successor_of_a_stopped_writer(start_cluster):
     cluster = start_with_standby(start_cluster)
     cluster.start_node("writer2")

@@ -43,8 +43,8 @@ const READER_ARGUMENTS: [&str; 3] = [
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const TOPOLOGY_RETRY_DELAY: Duration = Duration::from_millis(500);
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// A writer that has resigned retries each request of its upload for this long.
-const RESIGNATION_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// After a resignation, this limits PostgreSQL's shutdown, and the retries of each upload request.
+const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node does not campaign with less free space, which is two WAL segments.
 const MIN_FREE_BYTES: u64 = 32 << 20;
 /// Long enough for a standby to win the election.
@@ -365,7 +365,11 @@ impl Supervisor<'_> {
         };
         set_deadline();
         while server.get_exit_status()?.is_none() {
-            ensure!(term.allows_clean_stop(), "PostgreSQL's shutdown timed out");
+            let delays_failover = has_resigned && start_time.elapsed() > RESIGNATION_TIMEOUT;
+            ensure!(
+                term.allows_clean_stop() && !delays_failover,
+                "PostgreSQL's shutdown timed out"
+            );
             // A starting server has no streamer yet, which the last checkpoint needs.
             if clean_stop::has_extended_log(path) {
                 server.request_shutdown()?;
@@ -374,7 +378,7 @@ impl Supervisor<'_> {
         }
         let retry_policy = RetryPolicy {
             total_timeout: match has_resigned {
-                true => RESIGNATION_UPLOAD_TIMEOUT,
+                true => RESIGNATION_TIMEOUT,
                 false => config.writer.shutdown_timeout,
             },
             // A session can have created the first unlogged relation just before the shutdown.
