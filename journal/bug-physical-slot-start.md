@@ -9,11 +9,12 @@ on a slot in the first segment of a new cluster.
 first byte, so its feedback moved `restart_lsn` below the start of the log, which is how lost WAL is recognized. A slot that
 reserved no WAL retained none on the log nodes until the next checkpoint.
 
-**Fix.** A hook starts the slot after a record that retains its WAL. A slot without a position gets one when its consumer connects. Feedback
-does not move a slot back within its segment, and a move to an earlier segment is saved at once.
+**Fix.** A hook switches to a new segment, and starts the slot after a record that retains it. A slot without a position gets one when its consumer connects,
+and a move back is saved at once. A physical consumer gets empty pages only below the cluster's first record, and otherwise `58P01`.
 
-Sending empty pages for any slot in the log's first segment was rejected, because it would hide WAL that was really lost.
+The first attempt kept sending empty pages for the trimmed start of a slot's segment. A tester showed that `pg_receivewal`, which resumes at the start of its last file,
+then overwrote 6 MiB of WAL that it had received. Without a slot, the previous release did that too.
 
-**Cost.** A new slot does not cover the WAL since the last checkpoint. Only a physical base backup needs that, and those are refused.
+**Cost.** A new slot does not cover the WAL since the last checkpoint. Only a physical base backup needs that, and those are refused. Each reservation pads the log with up to 16 MiB.
 
-**Test.** `test_new_physical_slot_keeps_its_wal_if_the_last_checkpoint_is_trimmed` and `test_physical_slot_streams_the_first_segment_of_a_new_log`.
+**Test.** `test_new_physical_slot_keeps_its_wal_if_the_last_checkpoint_is_trimmed`, `test_physical_stream_does_not_replace_trimmed_wal_by_empty_pages` and `test_physical_slot_streams_the_first_segment_of_a_new_log`.

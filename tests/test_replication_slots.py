@@ -309,8 +309,6 @@ def receive_wal(cluster, directory):
 def test_new_physical_slot_keeps_its_wal_if_the_last_checkpoint_is_trimmed(cluster, tmp_path):
     cluster.query("CHECKPOINT")
     wait_for_trimming(cluster, write_wal(cluster, 20))
-    # pg_waldump reads the slot's first page from its start, so the log must begin before that page.
-    cluster.query("SELECT pg_logical_emit_message(true, 'padding', repeat('x', 20000))")
     create = "SELECT lsn FROM pg_create_physical_replication_slot('archive', true)"
     [(start_lsn,)] = cluster.query(create)
     [(end_lsn,)] = cluster.query("SELECT pg_create_restore_point('retained')")
@@ -320,6 +318,16 @@ def test_new_physical_slot_keeps_its_wal_if_the_last_checkpoint_is_trimmed(clust
     receive_wal(cluster, tmp_path)
     records = run_program("pg_waldump", "-p", tmp_path, "-s", start_lsn, "-e", end_lsn, "-rXLOG")
     assert re.findall(r"RESTORE_POINT (\w+)", records) == ["retained"]
+
+
+def test_physical_stream_does_not_replace_trimmed_wal_by_empty_pages(cluster, tmp_path):
+    cluster.query("SELECT pg_switch_wal()")
+    wait_for_trimming(cluster, write_wal(cluster, 8))
+    cluster.restart_from_empty_disks()
+    [(end_lsn,)] = cluster.query("SELECT pg_current_wal_lsn() - 1")
+    options = [f"--dbname={cluster.dsn}", "--no-loop", f"--endpos={end_lsn}"]
+    with pytest.raises(RuntimeError, match="has already been removed"):
+        run_program("pg_receivewal", *options, "-D", tmp_path, timeout=120)
 
 
 @pytest.mark.parametrize("reserves_wal", [True, False])

@@ -49,6 +49,11 @@ impl Handover {
     pub fn get_log_end(&self) -> Lsn {
         self.term.log_end
     }
+
+    /// Returns whether the byte at `lsn` lies before the first term, so that the log never had it.
+    pub fn precedes_first_term(&self, lsn: Lsn) -> bool {
+        self.term.history.find_term_at(lsn).is_none()
+    }
 }
 
 /// A won election. Until a [`crate::Proposer`] resumes the term, a thread sends empty appends, which

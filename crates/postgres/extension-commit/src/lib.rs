@@ -123,6 +123,11 @@ pub fn get_term_start_lsn() -> lakeshared_types::Lsn {
     shared::get_shared().handover.get_log_end()
 }
 
+/// Returns whether no writer of this cluster has written the byte at `lsn`.
+pub fn precedes_first_term(lsn: lakeshared_types::Lsn) -> bool {
+    shared::get_shared().handover.precedes_first_term(lsn)
+}
+
 fn get_installation() -> &'static Installation {
     INSTALLATION.get().expect("install_hooks has run")
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use lakeshared_config::ClusterConfig;
-use lakeshared_extension_commit::{get_term_start_lsn, wait_for_lease};
+use lakeshared_extension_commit::{get_term_start_lsn, precedes_first_term, wait_for_lease};
 use lakeshared_log_client::{Subscription, SubscriptionError, SubscriptionOptions};
 use lakeshared_pgformat::wal::{
     WAL_PAGE_SIZE, WAL_SEGMENT_SIZE, encode_page_header, get_segment_file_name,
@@ -61,7 +61,9 @@ pub(crate) unsafe extern "C-unwind" fn read_earlier_wal(
         return 0;
     }
     let mut reader = READER.take();
-    let wal = reader.read_range(range);
+    // SAFETY: only this thread uses the variable.
+    let is_physical_stream = unsafe { am_walsender } && Lsn(record_lsn) == Lsn::INVALID;
+    let wal = reader.read_range(range, is_physical_stream);
     let copied_byte_count = wal.len();
     // SAFETY: `buffer` has room for `byte_count` bytes, and `wal` is no longer than that.
     unsafe { std::ptr::copy_nonoverlapping(wal.as_ptr(), buffer.cast(), copied_byte_count) };
@@ -85,7 +87,7 @@ impl LogReader {
         self.start_lsn + self.buffer.len() as u64
     }
 
-    fn read_range(&mut self, range: Range<Lsn>) -> &[u8] {
+    fn read_range(&mut self, range: Range<Lsn>, is_physical_stream: bool) -> &[u8] {
         if (self.start_lsn..=self.get_end_lsn()).contains(&range.start) {
             (self.buffer).advance(range.start.bytes_since(self.start_lsn) as usize);
         } else {
@@ -96,7 +98,7 @@ impl LogReader {
         while self.get_end_lsn() < range.end {
             check_for_interrupts!();
             if self.get_end_lsn() < self.log_start_lsn {
-                self.append_empty_pages(range.end.min(self.log_start_lsn));
+                self.append_empty_pages(range.end.min(self.log_start_lsn), is_physical_stream);
             } else {
                 self.receive_batch();
             }
@@ -124,12 +126,15 @@ impl LogReader {
     }
 
     /// PostgreSQL verifies the headers of a record's page and of its segment's first page, which
-    /// can precede the log. Any other read below the log's start is an error.
-    fn append_empty_pages(&mut self, end_lsn: Lsn) {
+    /// can precede the log. A physical consumer stores the pages, possibly over its only copy, so it
+    /// gets them only where no WAL ever was. Any other read below the log's start is an error.
+    fn append_empty_pages(&mut self, end_lsn: Lsn, is_physical_stream: bool) {
         let (lsn, log_start_lsn) = (self.get_end_lsn(), self.log_start_lsn);
-        if lsn.0 / WAL_SEGMENT_SIZE != log_start_lsn.0 / WAL_SEGMENT_SIZE
-            || get_restart_lsn().is_some_and(|restart_lsn| restart_lsn < log_start_lsn)
-        {
+        let is_wal_needed = match is_physical_stream {
+            true => !precedes_first_term(Lsn(end_lsn.0 - 1)),
+            false => get_restart_lsn().is_some_and(|restart_lsn| restart_lsn < log_start_lsn),
+        };
+        if is_wal_needed || lsn.0 / WAL_SEGMENT_SIZE != log_start_lsn.0 / WAL_SEGMENT_SIZE {
             let name = get_segment_file_name(lsn);
             ereport!(
                 ERROR,

@@ -29,14 +29,16 @@ pub(crate) unsafe extern "C-unwind" fn log_saved_slot(data: *const ReplicationSl
     log_change(data, Some(read_slot(data, retained_lsn)));
 }
 
-/// The slot starts after the record that retains its WAL, because the log nodes may have trimmed the
-/// last checkpoint, where PostgreSQL would start it.
+/// The slot starts in a new segment, after the record that retains it. The log nodes may have trimmed
+/// the last checkpoint, where PostgreSQL would start it, and the beginning of the current segment.
 #[pg_guard]
 pub(crate) unsafe extern "C-unwind" fn reserve_physical_wal(
     data: *const ReplicationSlotPersistentData,
 ) -> pg_sys::XLogRecPtr {
     // SAFETY: this process owns the slot, and the caller's lock excludes the checkpointer.
     let data = unsafe { &*data };
+    // SAFETY: a writer is never in recovery.
+    unsafe { pg_sys::RequestXLogSwitch(false) };
     let insert_lsn = get_insert_lsn().0;
     let segment_lsn = Lsn(insert_lsn - insert_lsn % WAL_SEGMENT_SIZE);
     let restart_lsn = log_change(data, Some(read_slot(data, Some(segment_lsn))));
