@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lakeshared_lease::{Decision, LeaseOwner, Observation, Phase, StreamerReport, WriterStatus};
+use lakeshared_lease::{
+    Decision, LeaseOwner, Observation, Phase, Resignation, StreamerReport, WriterStatus,
+};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -142,6 +144,7 @@ impl World {
                 && ![Fault::NoStorage, Fault::BlockedServer].contains(&node.fault),
             peer_statuses: &statuses,
         };
+        let had_abandoned_term = node.decision.abandons_term();
         node.decision = node.owner.run_step(&observation, self.now);
         node.sent_statuses.push_back(node.decision.status);
         let status = node.sent_statuses.pop_front().unwrap();
@@ -149,7 +152,13 @@ impl World {
             node.delivered_status = status;
         }
         if node.decision.renews_lease {
-            assert_eq!(self.holder, Some(index));
+            assert_eq!((self.holder, had_abandoned_term), (Some(index), false));
+            // Only a resignation by a clean stop keeps the lease.
+            let resignation = node.decision.resignation;
+            assert!(matches!(
+                resignation,
+                None | Some(Resignation::ReadyStandby(_))
+            ));
             self.lease_expiry = self.now + LEASE;
         }
         let is_lease_free = self.holder.is_none() || self.now >= self.lease_expiry;
