@@ -13,6 +13,10 @@ value, or took its extremes. PostgreSQL's own proofs of uniqueness made the same
 through it, so it joins none. It stays merge-joinable, since a full join needs that. PostgreSQL's index scans, merge joins and partition
 pruning still assume a monotonic conversion, which `test_an_index_scan_finds_two_equal_times` shows as an expected failure.
 
-**Cost.** Those subqueries have one more join, or test all rows. A constant does not propagate through such an equality. Not measured.
+**Failed attempt.** Keeping `timestamptz_column = constant` out of the classes too lost the order of an index on that column: a tester (a model) measured
+124 ms instead of 0.05 ms for `ORDER BY id LIMIT 1`. A local constant now joins the class as a cast.
+
+**Cost.** Those subqueries have one more join, or test all rows. A constant does not propagate through an equality with a local column. If a `date` constant
+beyond the range of `timestamptz` propagates, its cast fails. Not measured.
 
 **Test.** The tests of skipped times in `tests/test_planner_assumptions.py`.

@@ -13,8 +13,8 @@ discards its cached plans, and plans without constraints. In `READ COMMITTED`, a
 indexes of plain columns for each key that may have been written after its snapshot. A second visible row selects the row path.
 
 The first attempt used that search in both levels. A tester (a model) showed that the row path relies on the same index, as stock PostgreSQL
-does, and that the search ran index expressions as the reading role. Plans on pages still rely on the index in `SERIALIZABLE` and in a
-rule's actions.
+does, and that the search ran index expressions as the reading role. Plans on pages still rely on the index in `SERIALIZABLE`, in a
+rule's actions, and in the later statements of a SQL function, which PostgreSQL plans before it runs the first.
 
 **Cost.** In `REPEATABLE READ`, a second fetch of each removed row that a unique check meets. In `READ COMMITTED`, an index search for each
 such key and scan. Not measured.

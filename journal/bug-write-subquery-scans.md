@@ -9,6 +9,9 @@
 **Fix.** Both apply to every scan of a statement that updates, deletes or merges, or has a CTE that writes. A scan below a `LIMIT` or `EXISTS` is not spooled, since it could be much larger
 than the part that is read.
 
+**Failed attempt.** The first fix looked only at the scan's own query level. A tester (a model) showed that it spooled all of a materialized CTE of which ten rows were read.
+A CTE is now spooled only if its query has no `LIMIT` or `EXISTS`.
+
 **Cost.** The rows of such subqueries pass through `work_mem` and a temporary file. Not measured.
 
 **Test.** `tests/test_pushdown_write_subqueries.py`.

@@ -89,6 +89,40 @@ def test_a_lookup_of_two_equal_times_fails(cluster):
             )
 
 
+@pytest.mark.parametrize("value", ["date '2020-01-01'", "timestamp '2020-01-01'"])
+def test_a_local_constant_keeps_the_order_of_an_index(cluster, value):
+    with connect(cluster, "off") as connection, connection.transaction(force_rollback=True):
+        connection.execute("""CREATE TABLE balances AS SELECT timestamptz '2020-01-01' AS as_of, id
+            FROM generate_series(1, 10000) id; CREATE INDEX ON balances (as_of, id)""")
+        connection.execute("ANALYZE balances")
+        for condition in [f"as_of = {value}", f"{value} = as_of"]:
+            sql = f"SELECT id FROM balances WHERE {condition} ORDER BY id LIMIT 1"
+            assert "Sort" not in str(connection.execute(f"EXPLAIN {sql}").fetchall())
+            assert connection.execute(sql).fetchall() == [(1,)]
+
+
+def test_a_skipped_local_constant_propagates_as_its_instant(cluster):
+    with connect(cluster, "off") as connection:
+        connection.execute("SET timezone = 'America/New_York'; SET enable_mergejoin = off")
+        sql = """SELECT count(payments) FROM calls LEFT JOIN payments ON posted_at = called_at
+            WHERE called_at = timestamp '2024-03-10 02:00'
+                AND called_at = timestamp '2024-03-10 03:00'"""
+        assert connection.execute(sql).fetchall() == [(6000,)]
+
+
+@pytest.mark.xfail(reason="a SQL function plans all of its statements first", strict=False)
+def test_a_sql_function_joins_a_deleted_key_and_its_own_insert(cluster):
+    cluster.query(LOANS_SQL.format(""))
+    with connect(cluster, "prefer") as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        connection.execute(f"""CREATE FUNCTION reopen_loan() RETURNS bigint LANGUAGE sql
+            AS 'INSERT INTO loans VALUES (7); {LEFT_JOIN_SQL}'""")
+        cluster.query("DELETE FROM loans WHERE id = 7")
+        rows = connection.execute("SELECT reopen_loan()").fetchall()
+        connection.execute("ROLLBACK")
+        assert rows == [(201,)]
+
+
 @pytest.mark.xfail(strict=True, reason="PostgreSQL's index assumes a monotonic conversion")
 def test_an_index_scan_finds_two_equal_times(cluster):
     with connect(cluster, "off") as connection:

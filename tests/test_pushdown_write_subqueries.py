@@ -57,3 +57,14 @@ def test_an_update_outlasts_the_scan_node_of_its_subquery(cluster):
         application.execute("COMMIT")
         assert future.result().rowcount == ROW_COUNT
     cluster.start_node("scan1")
+
+
+@pytest.mark.parametrize(
+    "condition", ["id IN (SELECT loan_id FROM batch LIMIT 1)", "id = 1 AND EXISTS (TABLE batch)"]
+)
+def test_an_update_reads_only_the_needed_rows_of_a_cte(cluster, condition):
+    with cluster.connect(columnar="prefer") as session, session.transaction(force_rollback=True):
+        session.execute("SET temp_file_limit = '1MB'")
+        sql = f"""WITH batch AS MATERIALIZED (SELECT loan_id, memo FROM payments)
+            UPDATE loans SET balance = 0 WHERE {condition}"""
+        assert session.execute(sql).rowcount == 1

@@ -434,7 +434,7 @@ impl ColumnarScan {
             event,
             fragment,
             fragment.is_modification_input
-                || (self.is_in_modification() && !consumer.can_stop_early),
+                || (self.is_in_modification() && !fragment.may_be_read_partly),
             error_column,
             attempts.returned_row_count,
         )?;
