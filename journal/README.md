@@ -168,6 +168,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A failover from a blocked streamer takes over a minute](bug-blocked-streamer-failover.md)
 - [A bound write ran its old plan on newer rows](bug-bound-portal-plan.md)
 - [What was left of a deleted branch destroyed the next one of its name](bug-branch-name-reuse.md)
+- [A branch never opened if its script dropped a database](bug-branch-script-drop-database.md)
 - [A masked branch showed the parent's values](bug-branch-unmasked-rows.md)
 - [A copied database's BRIN index omitted rows](bug-brin-database-copy.md)
 - [The aggregate cache gave hidden rows to a role's expressions](bug-cache-hidden-rows.md)

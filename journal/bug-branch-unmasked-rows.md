@@ -17,6 +17,7 @@ or prepared transaction, deletes the statistics, and analyzes each table. `ANALY
 
 A new tester (a model) broke the first version twice. It checked only the last connection of `psql`, so `\connect` still rolled a transaction back silently; now each session
 of the script reports its own rollback at exit. And its logins lacked the options of the other tools, so a login trigger in any database kept the branch closed.
+Another tester (a model) found that a failed block passed under `ON_ERROR_STOP off`, since it aborts before the exit. Such an abort now fails the script too.
 
 **Cost.** A branch with a script opens only after `ANALYZE` of all tables, which reads up to 30,000 pages of each. A prepared transaction cannot be committed on a branch.
 A branch must have started once before it can have branches.

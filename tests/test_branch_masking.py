@@ -136,6 +136,7 @@ def test_branch_of_a_position_before_the_end_of_the_script_is_refused(cluster, b
     [
         "",
         "\n\\quit\n",
+        ";\n\\set ON_ERROR_STOP off\nDROP TABLE missing",
         "; PREPARE TRANSACTION 'mask'",
         ";\n\\connect second\nDELETE FROM notes; COMMIT",
         "; CREATE TEMP TABLE scratch (); SET application_name = other;\n\\connect second\n",
@@ -146,3 +147,10 @@ def test_script_that_does_not_commit_fails(cluster, start_cluster, tmp_path, end
     options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/mask.sql"]
     with pytest.raises(RuntimeError, match="the script must commit"):
         start_cluster(*SMALL_OPTIONS, *options)
+
+
+def test_script_drops_a_database(cluster, start_cluster, tmp_path):
+    (tmp_path / "drop.sql").write_text("DROP DATABASE guarded")
+    options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/drop.sql"]
+    branch = start_cluster(*SMALL_OPTIONS, *options, "--branch-name=without-database")
+    assert branch.query("SELECT FROM pg_database WHERE datname = 'guarded'") == []

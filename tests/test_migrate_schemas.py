@@ -258,3 +258,19 @@ def test_commands_use_the_tool_login_and_count_the_workers(start_cluster, stock_
         second.run_command("check")
     first.run_command("cut-over")
     second.run_command("check")
+
+
+def test_view_whose_function_catches_errors_reads_a_later_view(cluster, stock_dsn):
+    schema = """
+        CREATE TEXT SEARCH CONFIGURATION plain_words (COPY = simple);
+        ALTER DATABASE handlers SET default_text_search_config = 'plain_words';
+        CREATE FUNCTION get_words() RETURNS text LANGUAGE plpgsql
+            AS 'BEGIN RETURN (TABLE public.words); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+        CREATE VIEW current_words AS SELECT get_words();
+        CREATE MATERIALIZED VIEW report AS TABLE current_words;
+        CREATE MATERIALIZED VIEW words AS SELECT to_tsvector('dogs')::text;
+        CREATE MATERIALIZED VIEW summary AS TABLE report"""
+    migration = Migration(cluster, stock_dsn, "handlers", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    assert run_sql(migration.target, "TABLE summary") == [("'dogs':1",)]

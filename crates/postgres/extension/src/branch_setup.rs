@@ -2,12 +2,13 @@
 //! passwords and runs the initial script. It admits only tool sessions until then. After a crash, the
 //! next writer starts over.
 
-use std::ffi::{CStr, CString, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use lakeshared_config::{NodeContext, split_address};
@@ -26,10 +27,13 @@ use crate::tool_sessions::{
 };
 
 /// Each session of the script holds a shared lock on this file, and deletes it if it ends inside a
-/// transaction. `psql` would succeed after such a rollback, at `\connect` and at its own end.
+/// transaction, or an error aborts a transaction block. `psql` can succeed after such a rollback.
 const SCRIPT_SESSIONS_PATH: &str = "lakeshared.branch.sessions";
+/// `ROLLBACK` changes this status before it aborts the transaction, and an error does not.
+const IN_BLOCK_STATUS: c_char = b'T' as c_char;
 const UNCOMMITTED_MESSAGE: &str =
     "the script must commit each transaction before it ends or changes its connection";
+const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const SELECT_PREPARED_DATABASES: &str = "
     SELECT oid FROM pg_database WHERE datname IN (SELECT database FROM pg_prepared_xacts)";
 const ROLL_BACK_PREPARED: &str = r"
@@ -53,6 +57,7 @@ type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut pg_sys::Port, 
 
 unsafe extern "C" {
     static mut ClientAuthentication_hook: AuthenticationHook;
+    fn ProcessProcSignalBarrier();
 }
 
 static NODE: OnceLock<&'static NodeContext> = OnceLock::new();
@@ -106,7 +111,10 @@ unsafe extern "C-unwind" fn check_client(port: *mut pg_sys::Port, status: c_int)
 fn register_script_session() {
     extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _: *mut c_void) {
         // SAFETY: a backend has one thread.
-        if event == pg_sys::XactEvent::XACT_EVENT_ABORT && unsafe { pg_sys::proc_exit_inprogress } {
+        let is_unrequested = unsafe {
+            pg_sys::proc_exit_inprogress || pg_sys::TransactionBlockStatusCode() == IN_BLOCK_STATUS
+        };
+        if event == pg_sys::XactEvent::XACT_EVENT_ABORT && is_unrequested {
             // Another session can have deleted it.
             let _ = std::fs::remove_file(SCRIPT_SESSIONS_PATH);
         }
@@ -258,7 +266,14 @@ fn run_psql(command: &mut Command, script: &[u8]) -> anyhow::Result<Vec<u8>> {
     let output = std::thread::scope(|scope| {
         // A write fails only if psql has ended, and its status then tells why.
         scope.spawn(move || input.write_all(script));
-        child.wait_with_output()
+        let waiter = scope.spawn(|| child.wait_with_output());
+        // `DROP DATABASE` waits until every process has accepted its barrier.
+        while !waiter.is_finished() {
+            // SAFETY: this is the main thread, and it holds no file of a relation.
+            unsafe { pg_guard_ffi_boundary(|| ProcessProcSignalBarrier()) };
+            std::thread::sleep(BARRIER_POLL_INTERVAL);
+        }
+        waiter.join().expect("the wait does not panic")
     })?;
     ensure!(
         output.status.success(),

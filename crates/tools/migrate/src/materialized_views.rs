@@ -14,6 +14,8 @@ struct View {
     name: String,
     is_populated: bool,
     setting_statements: String,
+    /// Also through another view.
+    calls_user_function: bool,
 }
 
 impl View {
@@ -27,7 +29,8 @@ impl View {
 
 impl Attempt {
     /// A view can read another one through a function, which no catalog records. So all are emptied
-    /// first, and one that fails is repeated for as long as others succeed.
+    /// first, and one that fails is repeated for as long as others succeed. A function can catch that
+    /// failure, so its view is refreshed again if another one was populated after it.
     pub(crate) fn refresh_materialized_views(&self) -> anyhow::Result<()> {
         const QUOTING_OPTION: &str = "--quote_all_identifiers=on";
         let source = self.migration.source.with_default_formats();
@@ -42,6 +45,7 @@ impl Attempt {
             |view: &View| format!("REFRESH MATERIALIZED VIEW {} WITH NO DATA;", view.name);
         target.run_script(&String::from_iter(views.iter().map(build_statement)))?;
         views.retain(|view| view.is_populated);
+        let mut refreshed_views = Vec::new();
         let mut stops_on_error = false;
         while !views.is_empty() {
             let scripts = views
@@ -52,12 +56,21 @@ impl Attempt {
                 "SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated",
             )?;
             let previous_count = views.len();
-            views.retain(|view| !populated_names.contains(&view.name));
+            refreshed_views
+                .extend(views.extract_if(.., |view| populated_names.contains(&view.name)));
             anyhow::ensure!(
                 !stops_on_error || views.is_empty(),
                 "another session has emptied a materialized view"
             );
             stops_on_error = views.len() == previous_count;
+        }
+        let first_stale_index = (refreshed_views.iter()).position(|view| view.calls_user_function);
+        if first_stale_index.is_some_and(|index| index + 1 < refreshed_views.len()) {
+            let scripts = (refreshed_views
+                .iter()
+                .filter(|view| view.calls_user_function))
+            .map(|view| view.build_refresh_script(true));
+            target.run_script(&String::from_iter(scripts))?;
         }
         target.run_script(REBUILD_EXPRESSION_INDEXES).map(drop)
     }

@@ -1,6 +1,14 @@
 -- Each materialized view of the source, and the statements that give a session the settings with which
 -- the application refreshes it. The defaults of this session's role and client are the operator's own.
-WITH role_settings AS (
+WITH RECURSIVE view_inputs AS (
+    SELECT ev_class AS oid, refclassid, refobjid FROM pg_rewrite
+    JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid WHERE ev_type = '1'
+), function_callers AS (
+    SELECT oid FROM view_inputs WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND refobjid >= 16384
+    UNION
+    SELECT view_inputs.oid FROM view_inputs
+    JOIN function_callers ON refclassid = 'pg_class'::regclass AND refobjid = function_callers.oid
+), role_settings AS (
     SELECT setrole, setdatabase, lower(option_name) AS name, option_value AS value
     FROM pg_db_role_setting, pg_options_to_table(setconfig)
     WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
@@ -14,11 +22,17 @@ WITH role_settings AS (
         'default_text_search_config', 'xmlbinary', 'xmloption', 'transform_null_equals')
 )
 SELECT oid::regclass AS name, relispopulated AS is_populated, (
-    -- The writer's host can lack a locale, and the cluster's applies then.
-    SELECT string_agg(format('DO %L;', format('BEGIN PERFORM set_config(%L, %L, false); %s END', name,
+    -- The name of a text search configuration depends on the search path, which is local to each block.
+    -- As at a login, one that no longer exists is ignored. So is a locale that the writer's host lacks.
+    SELECT string_agg(format('DO %L;', format(
+        'BEGIN PERFORM set_config(''search_path'', %L, true); PERFORM pg_catalog.set_config(%L, %L, false); %s END',
+        coalesce((SELECT value FROM role_settings WHERE name = 'search_path' AND setrole IN (0, relowner)
+            ORDER BY setrole DESC, setdatabase DESC LIMIT 1), 'public'),
+        name,
         coalesce((SELECT value FROM role_settings WHERE name = server_settings.name AND setrole IN (0, relowner)
             ORDER BY setrole DESC, setdatabase DESC LIMIT 1), value),
-        CASE WHEN starts_with(name, 'lc_') THEN 'EXCEPTION WHEN invalid_parameter_value THEN NULL;' END)), '')
+        CASE WHEN starts_with(name, 'lc_') OR name = 'default_text_search_config'
+            THEN 'EXCEPTION WHEN invalid_parameter_value THEN NULL;' END)), '')
     FROM server_settings
-) AS setting_statements
+) AS setting_statements, oid IN (SELECT oid FROM function_callers) AS calls_user_function
 FROM pg_class WHERE relkind = 'm' ORDER BY oid
