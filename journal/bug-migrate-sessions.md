@@ -27,7 +27,7 @@ loaded, and `money` with another number of decimal places.
 - A table with a user's function in an index was compared by `COPY`, which omits generated columns.
 - The refresh took the time zone of the migration's superuser, or of `PGTZ`.
 
-A third tester (a model) broke the refresh twice. A text search configuration without a schema was not found, so it is now resolved with the owner's search path.
+A third tester (a model) broke the refresh twice. A text search configuration without a schema was not found, so it is now resolved with the owner's search path, in which a fourth tester (a model) showed that `$user` must be the owner.
 And a function caught the error of an emptied view, so that its own view stored NULLs. Views that call a user's function are now refreshed again once all are populated.
 That does not order a chain of two such views; no test shows that.
 

@@ -17,6 +17,7 @@ pruning still assume a monotonic conversion, which `test_an_index_scan_finds_two
 124 ms instead of 0.05 ms for `ORDER BY id LIMIT 1`. A local constant now joins the class as a cast.
 
 **Cost.** Those subqueries have one more join, or test all rows. A constant does not propagate through an equality with a local column. If a `date` constant
-beyond the range of `timestamptz` propagates, its cast fails. Not measured.
+beyond the range of `timestamptz` propagates, its cast fails. A local column that equals a `timestamptz` constant is no redundant sort key, since
+it can have two values: a tester (a model) measured 170 to 280 ms instead of 0.2 ms for `ORDER BY id LIMIT 1` on pages.
 
 **Test.** The tests of skipped times in `tests/test_planner_assumptions.py`.

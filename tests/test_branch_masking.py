@@ -137,6 +137,10 @@ def test_branch_of_a_position_before_the_end_of_the_script_is_refused(cluster, b
         "",
         "\n\\quit\n",
         ";\n\\set ON_ERROR_STOP off\nDROP TABLE missing",
+        pytest.param(
+            "; SAVEPOINT s;\n\\set ON_ERROR_STOP off\nDROP TABLE missing; COMMIT",
+            marks=pytest.mark.xfail(reason="this COMMIT acts like a ROLLBACK", strict=False),
+        ),
         "; PREPARE TRANSACTION 'mask'",
         ";\n\\connect second\nDELETE FROM notes; COMMIT",
         "; CREATE TEMP TABLE scratch (); SET application_name = other;\n\\connect second\n",

@@ -274,3 +274,17 @@ def test_view_whose_function_catches_errors_reads_a_later_view(cluster, stock_ds
     migration.run_command("start")
     migration.run_command("cut-over")
     assert run_sql(migration.target, "TABLE summary") == [("'dogs':1",)]
+
+
+def test_view_is_refreshed_with_the_text_search_configuration_of_its_owner(cluster, stock_dsn):
+    schema = """
+        CREATE ROLE indexer LOGIN; CREATE SCHEMA AUTHORIZATION indexer;
+        CREATE TEXT SEARCH CONFIGURATION indexer.plain_words (COPY = simple);
+        ALTER ROLE indexer SET default_text_search_config = 'plain_words';
+        ALTER DATABASE owners SET default_text_search_config = 'english';
+        CREATE MATERIALIZED VIEW words AS SELECT to_tsvector('dogs')::text;
+        ALTER MATERIALIZED VIEW words OWNER TO indexer"""
+    migration = Migration(cluster, stock_dsn, "owners", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    assert run_sql(migration.target, "TABLE words") == [("'dogs':1",)]

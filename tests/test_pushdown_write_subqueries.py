@@ -68,3 +68,12 @@ def test_an_update_reads_only_the_needed_rows_of_a_cte(cluster, condition):
         sql = f"""WITH batch AS MATERIALIZED (SELECT loan_id, memo FROM payments)
             UPDATE loans SET balance = 0 WHERE {condition}"""
         assert session.execute(sql).rowcount == 1
+
+
+@pytest.mark.xfail(reason="only LIMIT and EXISTS prevent spooling", strict=False)
+def test_an_update_reads_only_the_needed_rows_of_a_cte_below_any(cluster):
+    with cluster.connect(columnar="prefer") as session, session.transaction(force_rollback=True):
+        session.execute("SET temp_file_limit = '1MB'")
+        sql = """WITH batch AS MATERIALIZED (SELECT loan_id, memo FROM payments)
+            UPDATE loans SET balance = 0 WHERE id = 1 AND 0 < ANY (SELECT loan_id FROM batch)"""
+        assert session.execute(sql).rowcount == 1

@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 
-use lakeshared_config::LogFormat;
+use lakeshared_config::{LogFormat, Role};
 use lakeshared_log_client::spawn_without_signals;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 /// Standard error is blocked once a message has waited this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,14 +62,20 @@ impl Write for QueuedStderr {
     }
 }
 
-/// The environment variable `LAKESHARED_LOG` overrides `default_filter`.
-pub fn initialize_logging(format: LogFormat, default_filter: &str) {
+/// The environment variable `LAKESHARED_LOG` overrides `default_filter`. `role` is `None` for a command.
+pub fn initialize_logging(format: LogFormat, default_filter: &str, role: Option<Role>) {
     let filter = std::env::var("LAKESHARED_LOG").unwrap_or_else(|_| default_filter.to_owned());
-    let writer = QueuedStderr::start().expect("a new process can start a thread");
+    // A blocked writer would keep its lease, whereas other nodes have peers that serve meanwhile.
+    let writer = if role == Some(Role::Writer) {
+        let queue = QueuedStderr::start().expect("a new process can start a thread");
+        BoxMakeWriter::new(move || queue.clone())
+    } else {
+        BoxMakeWriter::new(io::stderr)
+    };
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
-        .with_writer(move || writer.clone())
+        .with_writer(writer)
         .log_internal_errors(false);
     match FORMAT.get_or_init(|| format) {
         LogFormat::Json => logger.json().flatten_event(true).init(),

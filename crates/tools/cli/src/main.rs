@@ -52,7 +52,7 @@ fn main() -> ExitCode {
     unsafe { std::env::set_var("RUST_LIB_BACKTRACE", "0") };
     let command = Arguments::parse().command;
     if !matches!(command, Command::Node(_) | Command::Join(_)) {
-        logging::initialize_logging(LogFormat::Text, "error");
+        logging::initialize_logging(LogFormat::Text, "error", None);
     }
     let result = match command {
         Command::Local(command) => local::run_command(command),

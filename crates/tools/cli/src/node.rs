@@ -66,7 +66,11 @@ pub fn run_configured_node(
     setrlimit(Resource::RLIMIT_NOFILE, max_open_files, max_open_files)?;
 
     let public_entry = config.get_node(name)?.clone();
-    initialize_logging(config.log_format, "info,object_store=warn,s3s=off");
+    initialize_logging(
+        config.log_format,
+        "info,object_store=warn,s3s=off",
+        Some(public_entry.role),
+    );
     let mut node = NodeContext::new(config, name, std::path::absolute(&arguments.data_dir)?)?;
     if let Some(ip_address) = arguments.listen {
         override_listen_host(&mut node, ip_address);

@@ -26,8 +26,8 @@ SELECT oid::regclass AS name, relispopulated AS is_populated, (
     -- As at a login, one that no longer exists is ignored. So is a locale that the writer's host lacks.
     SELECT string_agg(format('DO %L;', format(
         'BEGIN PERFORM set_config(''search_path'', %L, true); PERFORM pg_catalog.set_config(%L, %L, false); %s END',
-        coalesce((SELECT value FROM role_settings WHERE name = 'search_path' AND setrole IN (0, relowner)
-            ORDER BY setrole DESC, setdatabase DESC LIMIT 1), 'public'),
+        replace(coalesce((SELECT value FROM role_settings WHERE name = 'search_path' AND setrole IN (0, relowner)
+            ORDER BY setrole DESC, setdatabase DESC LIMIT 1), '"$user", public'), '"$user"', relowner::regrole::text),
         name,
         coalesce((SELECT value FROM role_settings WHERE name = server_settings.name AND setrole IN (0, relowner)
             ORDER BY setrole DESC, setdatabase DESC LIMIT 1), value),
