@@ -217,11 +217,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A storage node could damage a cluster that was created in its emptied prefix](bug-emptied-prefix.md)
 - [Another reader imported the snapshot of an ended transaction](bug-ended-snapshot-import.md)
 - [A scan node's error was garbled outside UTF-8](bug-error-encoding.md)
-- [Below a small LIMIT, the error probe can be missing or slow (open)](bug-error-probe-below-limit.md)
+- [Below a small LIMIT, the error probe can be missing or slow](bug-error-probe-below-limit.md)
 - [A columnar plan can raise an error that pages do not, or omit one (partly open)](bug-errors-depend-on-plan.md)
 - [A subquery's whole row had escaped field names](bug-escaped-field-names.md)
 - [A scan looped while memory and disk were full](bug-eviction-on-full-disk.md)
-- [A correlated EXISTS below OR can send a request for each outer row (open)](bug-exists-request-per-row.md)
+- [A correlated EXISTS below OR can send a request for each outer row](bug-exists-request-per-row.md)
 - [A stop made a subscription skip a transaction](bug-exit-advances-origin.md)
 - [The masks of nested subqueries were exponential](bug-exponential-masks.md)
 - [A cancelled scan kept running](bug-expression-cancellation.md)
@@ -325,7 +325,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A monitoring grant breaks a restore into stock PostgreSQL](bug-monitoring-grant-in-dump.md)
 - [`set-log-members` succeeded for a node that got no WAL](bug-moved-log-node.md)
 - [A reader saw uncommitted rows of a table that changed its tablespace](bug-moved-table-indexes.md)
-- [Nodes hold all multixacts in memory (open)](bug-multixact-memory.md)
+- [Nodes held all multixacts in memory](bug-multixact-memory.md)
 - [A local input inside another one crashed the writer](bug-nested-local-input.md)
 - [A new role used `PUBLIC` grants that ended before it existed](bug-new-role-public-grants.md)
 - [Plans on pages relied on a constraint that was newer than the snapshot](bug-newer-primary-key.md)
@@ -335,7 +335,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An omitted column lost its Iceberg field ID](bug-omitted-column-field-id.md)
 - [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
 - [An optional merge exceeded a query's memory](bug-optional-merge-memory.md)
-- [An aggregate ordered by large compressed values exceeds the memory limit (open)](bug-ordered-aggregate-memory.md)
+- [An aggregate ordered by large compressed values exceeds the memory limit](bug-ordered-aggregate-memory.md)
 - [An orphaned backend made the writer node exit](bug-orphaned-backend.md)
 - [A plan switch crashed another extension](bug-other-extension-plan-switch.md)
 - [Another extension's ColumnarScan failed in parallel workers](bug-other-extension-scan-name.md)
@@ -404,7 +404,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A restore omitted the commits of a source that rejected its session](bug-restore-of-rejecting-source.md)
 - [The restore's check of its source read too much, and counted nodes that are not members](bug-restore-source-check.md)
 - [`restore --to-time` applied later records](bug-restore-to-time.md)
-- [A restore treated an unreachable source as lost (partly open)](bug-restore-unreachable-source.md)
+- [A restore treated an unreachable source as lost](bug-restore-unreachable-source.md)
 - [A restore took a refused connection for a stopped source](bug-restore-without-proof.md)
 - [A restore copied images with outdated columns](bug-restored-image-columns.md)
 - [A resumed drain waited for a stopped scan node](bug-resumed-drain-stopped-node.md)
@@ -416,7 +416,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A role kept a revoked `SUPERUSER` on a reader](bug-revoked-superuser-on-reader.md)
 - [A `ROLLUP` beside a primary key exceeded the stack](bug-rollup-dependent-column.md)
 - [An expression missed the NULL of a key without a column](bug-rollup-key-without-column.md)
-- [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
+- [Keys above grouping sets were misordered and lost](bug-rollup-order.md)
 - [A `TABLESAMPLE` read an unset parameter](bug-sample-parameter.md)
 - [A rollback to a savepoint advanced its replication origin](bug-savepoint-advances-origin.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
@@ -476,13 +476,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Health checks and commands ran users' functions as the superuser](bug-tools-run-user-code.md)
 - [A large top-N fails at the memory limit instead of spilling](bug-top-n-does-not-spill.md)
 - [A scan omitted the stripes that VACUUM truncated after its snapshot](bug-truncated-stripe-floor.md)
+- [Two tests waited for a truncation that `VACUUM` never makes](bug-truncation-wait-in-tests.md)
 - [Waits on the writer without a bound or cancellation](bug-unbounded-writer-waits.md)
 - [Plans and wide tables exhausted the nodes' memory](bug-unbudgeted-memory.md)
 - [Some messages ran user code on a reader without a statement's checks](bug-unchecked-reader-messages.md)
 - [The recipe for `DROP TABLE` restored a partitioned table empty](bug-undo-partitioned-table.md)
 - [A writer with a longer `log.lease` than the log nodes outlived its lease](bug-unequal-lease.md)
 - [Some objects were never deleted](bug-unfreed-objects.md)
-- [A join whose selective key is not hashed takes quadratic time (open)](bug-unhashed-join-key.md)
+- [A join whose selective key is not hashed takes quadratic time](bug-unhashed-join-key.md)
 - [Planning many subqueries took quadratic time](bug-union-planning-time.md)
 - [Stops and resignations emptied unlogged tables](bug-unlogged-rows-lost-at-stop.md)
 - [An unprepared query on a reader failed with `0A000` during DDL](bug-unnamed-statement-ddl.md)

@@ -33,7 +33,8 @@ def test_new_writer_reads_current_pages_from_its_disk(start_cluster):
     ):
 
         def is_table_truncated():
-            connection.execute("VACUUM notes")
+            # By default, VACUUM keeps the dead items of a page that an earlier run found pinned.
+            connection.execute("VACUUM (INDEX_CLEANUP on) notes")
             return connection.execute("SELECT pg_relation_size('notes')").fetchone() == (0,)
 
         writer = get_active_writer(cluster, connection)

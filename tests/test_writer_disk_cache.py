@@ -77,7 +77,8 @@ def test_cached_pages_do_not_return_after_a_truncation(cluster):
             return get_statistic(cluster, "misses") < miss_count + 1000
 
         def is_table_truncated():
-            connection.execute("VACUUM notes")
+            # By default, VACUUM keeps the dead items of a page that an earlier run found pinned.
+            connection.execute("VACUUM (INDEX_CLEANUP on) notes")
             return connection.execute("SELECT pg_relation_size('notes')").fetchone() == (0,)
 
         for version in [1, 2]:
