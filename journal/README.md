@@ -325,7 +325,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A monitoring grant breaks a restore into stock PostgreSQL](bug-monitoring-grant-in-dump.md)
 - [`set-log-members` succeeded for a node that got no WAL](bug-moved-log-node.md)
 - [A reader saw uncommitted rows of a table that changed its tablespace](bug-moved-table-indexes.md)
-- [Nodes held all multixacts in memory](bug-multixact-memory.md)
+- [Nodes hold all multixacts in memory](bug-multixact-memory.md)
 - [A local input inside another one crashed the writer](bug-nested-local-input.md)
 - [A new role used `PUBLIC` grants that ended before it existed](bug-new-role-public-grants.md)
 - [Plans on pages relied on a constraint that was newer than the snapshot](bug-newer-primary-key.md)
@@ -416,7 +416,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A role kept a revoked `SUPERUSER` on a reader](bug-revoked-superuser-on-reader.md)
 - [A `ROLLUP` beside a primary key exceeded the stack](bug-rollup-dependent-column.md)
 - [An expression missed the NULL of a key without a column](bug-rollup-key-without-column.md)
-- [Keys above grouping sets were misordered and lost](bug-rollup-order.md)
+- [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
 - [A `TABLESAMPLE` read an unset parameter](bug-sample-parameter.md)
 - [A rollback to a savepoint advanced its replication origin](bug-savepoint-advances-origin.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
