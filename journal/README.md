@@ -425,7 +425,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A reader showed a part of a later transaction to SnapshotSelf](bug-self-snapshot-on-readers.md)
 - [Commands hung on a server that paused after the login](bug-server-pauses-after-login.md)
 - [A reader reported index corruption in a dropped database](bug-session-in-dropped-database.md)
-- [A shard without a running follower stops trimming and garbage collection (open)](bug-shard-without-follower.md)
+- [A shard without a running follower stops trimming and garbage collection](bug-shard-without-follower.md)
 - [The test of CPU shares failed under load](bug-share-test.md)
 - [`set-log-members log4` left one copy of the log](bug-single-log-member.md)
 - [Writes stayed refused after max_slot_wal_keep_size was lowered](bug-skipped-checkpoint-keeps-backpressure.md)
