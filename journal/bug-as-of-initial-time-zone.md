@@ -9,8 +9,10 @@ options before the zone of the role and the database.
 
 **Fix.** An initial value keeps its text. The first statement assigns it again with its original source, which also replaces the value that `RESET`
 restores. The same holds for `ALTER ROLE ... SET`.
-A date that is valid only in the session's `DateStyle` is still refused at login.
+
+**Regression.** The text then had to be valid twice: in the `DateStyle` of the login and in that of the session. A role's invalid default is only a warning, so that session
+read the present. The login now accepts any field order. The first statement uses the session's order, or else the only one in which the date is valid.
 
 **Cost.** None.
 
-**Test.** `test_initial_time_is_in_the_zone_of_the_session`.
+**Tests.** `test_initial_time_is_in_the_zone_of_the_session` and `test_initial_time_is_in_the_date_order_of_the_session`.

@@ -13,7 +13,7 @@ too, and so does a transaction that changed a catalog row in place, as `VACUUM` 
 
 **Rejected.** Waiting whenever a transaction wrote WAL. Queries prune pages, so reads would wait for the log.
 
-**Not covered.** The change ignores snapshots, so an older one sees it in the writer's pages only.
+**Follow-up.** The change ignores snapshots, so the writer [refuses older ones](bug-surgery-older-snapshot.md).
 
 **Cost.** One log round trip for each such call, and for each vacuumed table whose statistics changed; not measured.
 

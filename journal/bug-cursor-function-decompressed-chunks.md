@@ -11,6 +11,6 @@ Only TimescaleDB's own catalogs show the change.
 **Fix.** TimescaleDB invalidates `_timescaledb_cache.cache_inval_hypertable` when it changes a chunk. If that happened between the two LSNs, a query
 that starts on a table with plain inheritance fails with `40001`.
 
-**Cost.** That includes hypertables which did not change. Another extension that plans from its own catalogs is not covered.
+**Cost.** That includes hypertables which did not change. Other extensions have a [general check](bug-cursor-extension-catalog.md).
 
 **Test.** `test_function_conflicts_after_timescaledb_signals_a_changed_chunk` sends that invalidation without TimescaleDB, which the build does not include.

@@ -1,4 +1,4 @@
-# A snapshot of nearly 2^31 transactions restarts its reader (open)
+# A snapshot of nearly 2^31 transactions restarted its reader
 
 **Found by** a developer (a model), who reproduced a lead of an earlier review with a C function that consumes XIDs.
 
@@ -8,7 +8,11 @@ It answered correctly afterwards.
 
 **Cause.** The table of end LSNs orders 32-bit XIDs, so the startup process stops 2^20 XIDs before a comparison could be wrong.
 
-**Why it is open.** The old snapshot must fail in any case, and no answer is wrong. To spare the other sessions, the startup process would have to terminate
-the holders and wait for them, while it now never waits for a query. At 40,000 commits a second, the limit is 15 hours away, or 7 for the oldest `as_of`.
+**Fix.** The thread that trims the history terminates each session whose snapshot is `lakeshared.max_snapshot_xid_age` XIDs old, by default 2^26 below 2^31. The startup process
+still waits for no query, and stops only if such a session has not exited by the old limit. The setting exists because the reproduction took 8 minutes and 25 GB.
 
-**Test.** None on a cluster: the reproduction took 8 minutes and 25 GB. `history_is_limited_to_comparable_xids` covers the limit.
+**Rejected.** PostgreSQL's recovery conflict has a clearer message, but does not interrupt a backend that waits to write to its client.
+
+**Cost.** The oldest usable snapshot is 3% younger.
+
+**Test.** `test_snapshot_at_the_xid_age_limit_ends_only_its_session`, with a limit of 50,000.

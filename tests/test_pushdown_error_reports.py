@@ -107,20 +107,6 @@ def test_a_function_sees_the_stored_size_of_a_numeric(session):
         assert list_columnar_scans(session, sql)
 
 
-@pytest.mark.xfail(reason="pg_surgery changes the writer's pages for older snapshots", strict=False)
-def test_an_older_snapshot_has_one_result_after_pg_surgery(cluster, session):
-    cluster.query("""CREATE EXTENSION pg_surgery;
-        CREATE TABLE loans AS SELECT generate_series(1, 300000) AS id; ANALYZE loans""")
-    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
-    sql = "SELECT count(*) FROM loans"
-    counts = {session.execute(sql).fetchone() for _ in range(4)}
-    cluster.query("SELECT heap_force_kill('loans', ARRAY['(0,1)']::tid[])")
-    for mode in ["prefer", "off"]:
-        session.execute(f"SET lakeshared.columnar = {mode}")
-        counts.add(session.execute(sql).fetchone())
-    assert len(counts) == 1
-
-
 @pytest.mark.xfail(reason="PostgreSQL computes all rows of a local input", strict=False)
 def test_row_of_a_local_input_that_the_join_excludes_raises_no_error(session):
     session.execute("""CREATE TEMP TABLE rates (id int PRIMARY KEY, divisor int);

@@ -2,12 +2,15 @@
 
 import os
 import random
+import shutil
 import socket
 import struct
 
 import pytest
 from psycopg import errors
 
+from harness.cluster import REPOSITORY_ROOT
+from harness.suites import create_public_directory
 from harness.wire_protocol import exchange_messages
 
 ROW_COUNT = 2000
@@ -239,6 +242,36 @@ def test_function_conflicts_after_timescaledb_signals_a_changed_chunk(writer, re
     reader.execute("SELECT 1")
     with pytest.raises(errors.SerializationFailure):
         reader.execute("FETCH results")
+
+
+@pytest.mark.parametrize("is_plan_cached", [False, True])
+def test_function_conflicts_after_a_change_of_an_extensions_planner_input(
+    writer, reader, is_plan_cached
+):
+    """The library plans no scan of `archive` while `empty_marks` has a row."""
+    writer.execute("""
+        CREATE TABLE IF NOT EXISTS empty_marks (); TRUNCATE empty_marks;
+        DROP TABLE IF EXISTS archive; CREATE TABLE archive AS SELECT generate_series(1, 3);
+        CREATE OR REPLACE FUNCTION count_archive() RETURNS bigint STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT count(*) FROM archive); END';
+        ALTER EXTENSION plpgsql ADD TABLE empty_marks
+    """)
+    try:
+        with create_public_directory() as directory:
+            path = shutil.copy(REPOSITORY_ROOT / "build/other_library.so", directory)
+            reader.execute(f"LOAD '{path}'")
+        reader.execute("DECLARE counts CURSOR FOR SELECT count_archive() FROM targets")
+        writer.execute("BEGIN; INSERT INTO empty_marks DEFAULT VALUES; ROLLBACK")
+        writer.execute("DELETE FROM other")
+        reader.execute("SELECT 1")
+        assert reader.execute("FETCH counts").fetchall() == [(3,)]
+        writer.execute("DELETE FROM archive; INSERT INTO empty_marks DEFAULT VALUES")
+        reader.execute("DISCARD PLANS")
+        reader.execute("SELECT count_archive()" if is_plan_cached else "SELECT 1")
+        with pytest.raises(errors.SerializationFailure, match="an extension's table"):
+            pytest.fail(f"FETCH returned {reader.execute('FETCH counts').fetchall()}")
+    finally:
+        writer.execute("ALTER EXTENSION plpgsql DROP TABLE empty_marks")
 
 
 def test_cursor_fails_on_changed_columns_of_rows_from_a_function(writer, reader):

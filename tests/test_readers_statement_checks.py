@@ -230,6 +230,37 @@ def test_initial_time_is_in_the_zone_of_the_session(cluster, scenario, source):
         assert reader.execute("TABLE counter").fetchall() == [(0,)]
 
 
+@pytest.mark.parametrize("source", ["option", "role"])
+@pytest.mark.parametrize(
+    ("order", "date", "expected"),
+    [
+        ("DMY", "25/01/2020", "2020-01-25"),
+        ("DMY", "01/25/2020", "2020-01-25"),
+        ("DMY", "02/01/2020", "2020-01-02"),
+        ("YMD", "20/01/25", "2020-01-25"),
+    ],
+)
+def test_initial_time_is_in_the_date_order_of_the_session(
+    cluster, scenario, source, order, date, expected
+):
+    scenario.run_on_writer(f"ALTER ROLE {{user}} SET DateStyle = 'ISO, {order}'")
+    options = f"-c lakeshared.as_of={date}" if source == "option" else ""
+    if source == "role":
+        writer_order = "MDY" if date.startswith("01/25") else order
+        scenario.run_on_writer(
+            f"SET LOCAL DateStyle = 'ISO, {writer_order}';"
+            f"ALTER ROLE {{user}} SET lakeshared.as_of = '{date}'"
+        )
+    login = {"user": scenario.user, "password": "secret", "autocommit": True}
+    with psycopg.connect(
+        cluster.reader_dsn, options=f"-c TimeZone=UTC {options}", **login
+    ) as reader:
+        [(value,)] = reader.execute("SHOW lakeshared.as_of")
+    assert value == f"{expected}T00:00:00+00:00"
+    with pytest.raises(psycopg.OperationalError, match="invalid value"):
+        psycopg.connect(cluster.reader_dsn, options="-c lakeshared.as_of=45/45/2020", **login)
+
+
 def test_transaction_keeps_its_lsn_beyond_retention(start_cluster):
     """Its first query leaves prefetched pages, whose rows a later transaction has changed."""
     cluster = start_cluster("--readers=1", "--retention=30s", "--config=storage.manifest_window=3s")

@@ -1,7 +1,5 @@
 """One session's load, history or failure does not take resources that other sessions need."""
 
-import os
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -29,7 +27,6 @@ def test_scan_node_ingests_a_wide_table_as_fast_as_the_writer_loads_it(start_clu
     assert scan_seconds < writer_seconds
 
 
-@pytest.mark.xfail(reason="an index scan reads each dead version's page by itself", strict=False)
 def test_lookup_of_a_hot_row_in_the_past_takes_few_round_trips(start_cluster):
     cluster = start_cluster("--readers=1", "--scan-nodes=1", "--set=autovacuum=off")
     cluster.query("CREATE TABLE loans (id int PRIMARY KEY, balance bigint, terms text)")
@@ -47,32 +44,6 @@ def test_lookup_of_a_hot_row_in_the_past_takes_few_round_trips(start_cluster):
         assert reader.execute("SELECT balance FROM loans WHERE id = 1").fetchall() == [(-460,)]
         [(end_count,)] = reader.execute("SHOW lakeshared.storage_round_trips")
     assert int(end_count) - int(start_count) < 20
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
-@pytest.mark.xfail(reason="temporary tables have no quota", strict=False)
-def test_temporary_table_that_fills_the_disk_ends_no_other_session(start_cluster):
-    cluster = start_cluster("--readers=1", "--scan-nodes=1")
-    cluster.query("CREATE TABLE events ()")
-    directory = cluster.get_node("reader1").data_directory
-    cluster.kill_nodes("reader1")
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", directory], check=True)
-    try:
-        cluster.start()
-        with cluster.connect_to_reader() as analyst, cluster.connect_to_reader() as other:
-            analyst.execute("CREATE TEMP TABLE scratch (note text)")
-            with pytest.raises(psycopg.errors.DiskFull):
-                analyst.execute(
-                    "INSERT INTO scratch SELECT repeat('x', 1000) FROM generate_series(1, 1000), "
-                    "generate_series(1, 200) other"
-                )
-            cluster.query("""DO $$ BEGIN FOR number IN 1..150000 LOOP
-                BEGIN INSERT INTO events DEFAULT VALUES; EXCEPTION WHEN data_exception THEN END;
-            END LOOP; END $$""")
-            assert other.execute("SELECT 1").fetchall() == [(1,)]
-    finally:
-        cluster.kill_nodes("reader1")
-        subprocess.run(["umount", "--lazy", directory], check=True)
 
 
 @pytest.mark.xfail(reason="the cleanup needs a page that storage does not serve", strict=False)

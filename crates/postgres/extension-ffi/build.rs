@@ -15,11 +15,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         .header("hooks.h")
         .clang_arg(format!("-I{}", include_directory.trim_end()))
         .allowlist_type("CommitHooks|ExternalStorageRoutine|PQcommMethods|ReaderHooks|SlotHooks")
-        .allowlist_type("TempTableHooks|TimeoutId")
+        .allowlist_type("SurgeryHooks|TempTableHooks|TimeoutId")
         .allowlist_var("(First|Last)Private.*")
         .rustified_enum("PrivateXidStatus")
         .wrap_unsafe_ops(true)
-        .allowlist_type("BTScanInsertData")
+        .allowlist_type("BTScanInsertData|BTScanOpaqueData")
         .generate_comments(false)
         .parse_callbacks(Box::new(bindgen::CargoCallbacks::new()))
         .generate()?

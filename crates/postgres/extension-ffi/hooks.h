@@ -4,6 +4,7 @@
 #include "access/commit_hooks.h"
 #include "access/nbtree.h"
 #include "access/reader_hooks.h"
+#include "access/surgery_hooks.h"
 #include "access/temp_table_hooks.h"
 #include "libpq/libpq.h"
 #include "storage/external_storage.h"

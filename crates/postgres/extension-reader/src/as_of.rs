@@ -1,5 +1,6 @@
 //! The values of `lakeshared.as_of`: an LSN, a time or the name of a snapshot.
 
+use std::collections::BTreeSet;
 use std::ffi::{CStr, CString};
 
 use lakeshared_lake::is_valid_snapshot_name;
@@ -69,6 +70,24 @@ fn parse_time(text: &CStr) -> Option<i64> {
     };
     Some(result.value() as i64)
         .filter(|timestamp| is_valid && ![i64::MIN, i64::MAX].contains(timestamp))
+}
+
+/// Returns the times that `text` means in any of the field orders of `DateStyle`.
+pub(crate) fn parse_time_in_all_date_orders(text: &CStr) -> BTreeSet<i64> {
+    let orders = [
+        pg_sys::DATEORDER_YMD,
+        pg_sys::DATEORDER_DMY,
+        pg_sys::DATEORDER_MDY,
+    ];
+    // SAFETY: only the backend's thread uses the variable, which is restored even after an error.
+    let parse_in_order = |order: u32| unsafe {
+        let session_order = (&raw mut pg_sys::DateOrder).replace(order as i32);
+        let parser = PgTryBuilder::new(|| parse_time(text));
+        parser
+            .finally(|| pg_sys::DateOrder = session_order)
+            .execute()
+    };
+    orders.into_iter().filter_map(parse_in_order).collect()
 }
 
 /// Returns a text whose meaning depends on neither `TimeZone` nor `DateStyle`.

@@ -18,7 +18,8 @@ use pgrx::{PgList, PgRelation, PgTupleDesc};
 
 use crate::unguarded::{self, run_guarded};
 use crate::{
-    current_privileges, ffi, held_cursors, lookup_errors, temp_tables, toast, versions, view,
+    current_privileges, ffi, held_cursors, lookup_errors, planner_inputs, temp_tables, toast,
+    versions, view,
 };
 
 const LOCK_MODE: pg_sys::LOCKMODE = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
@@ -48,6 +49,8 @@ enum Property {
     Definition,
     Children,
     RowType,
+    /// The rows of an extension's table, whose definition must be equal too.
+    ExtensionRows,
     /// The only property whose OID is that of a schema.
     SchemaName,
 }
@@ -68,7 +71,7 @@ impl Comparison {
         };
         // The removal of an inheritance child invalidates only the child.
         let can_differ = match property {
-            Property::SchemaName => true,
+            Property::SchemaName | Property::ExtensionRows => true,
             Property::Children => !relations.is_empty(),
             Property::Definition | Property::RowType => relations.contains(&relation),
         };
@@ -109,6 +112,10 @@ fn is_property_equal(relation: Oid, property: Property, lsns: [Lsn; 2]) -> bool 
             list_schema_names(relation, lsns[0]) == list_schema_names(relation, lsns[1])
         }
         Property::RowType => list_columns(relation, lsns[0]) == list_columns(relation, lsns[1]),
+        Property::ExtensionRows => {
+            !planner_inputs::is_extension_table(relation)
+                || is_definition_equal(relation, lsns) && are_table_rows_equal(relation, lsns)
+        }
     };
     with_comparison(lsns, |cache| {
         cache.results.insert((relation, property), is_equal)
@@ -118,6 +125,17 @@ fn is_property_equal(relation: Oid, property: Property, lsns: [Lsn; 2]) -> bool 
 
 pub(crate) fn is_definition_equal(relation: Oid, lsns: [Lsn; 2]) -> bool {
     is_property_equal(relation, Property::Definition, lsns)
+}
+
+fn are_table_rows_equal(table: Oid, lsns: [Lsn; 2]) -> bool {
+    // SAFETY: a row of a scan has a header.
+    let get_version = |row: pg_sys::HeapTuple| unsafe {
+        let xmin = u32::from((*(*row).t_data).t_choice.t_heap.t_xmin);
+        (pgrx::itemptr::item_pointer_get_both((*row).t_self), xmin)
+    };
+    let list_versions = |lsn| view::list_table_rows(table, &mut [], lsn, get_version);
+    open_relation(table).is_some_and(|table| !versions::has_page_changes(&table, lsns[0]))
+        || list_versions(lsns[0]) == list_versions(lsns[1])
 }
 
 fn list_schema_names(schema: Oid, lsn: Lsn) -> Vec<impl Ord> {
@@ -272,6 +290,19 @@ fn check_hypertable(relation: &PgRelation, lsns: [Lsn; 2]) {
     }
 }
 
+/// Raises an error if the plan of a query on `relation` can rely on rows that its snapshot lacks.
+fn check_planner_inputs(relation: &PgRelation, lsns: [Lsn; 2]) {
+    let is_equal = |table| is_property_equal(table, Property::ExtensionRows, lsns);
+    if !planner_inputs::list_scanned_tables()
+        .into_iter()
+        .all(is_equal)
+    {
+        let reason = "is planned from an extension's table that changed after the snapshot of an open cursor";
+        // SAFETY: the relation is open.
+        unsafe { view::report_conflict(PgLogLevel::ERROR, relation.as_ptr(), reason) };
+    }
+}
+
 /// # Safety
 /// `query` must be the argument of `ExecutorStart`.
 pub(crate) unsafe fn check_query_start(query: *mut pg_sys::QueryDesc) {
@@ -284,6 +315,7 @@ pub(crate) unsafe fn check_query_start(query: *mut pg_sys::QueryDesc) {
             check_relations(plan, |relation| {
                 check_relation(relation, lsns);
                 check_hypertable(relation, lsns);
+                check_planner_inputs(relation, lsns);
             });
         }
     }

@@ -13,9 +13,7 @@ use lakeshared_types::{FullXid, Lsn, Xid};
 
 use crate::sparse_array::SparseArray;
 
-/// The history spans at most this many XIDs, whatever the retention period.
-const MAX_HISTORY_XID_COUNT: u64 = 1 << 30;
-/// Views and running transactions can extend it to this many, which 32-bit XIDs can still order.
+/// Views and running transactions can extend the table to this many XIDs, which 32 bits can still order.
 const MAX_ENTRY_COUNT: u64 = (1 << 31) - (1 << 20);
 
 pub(crate) struct EndLsnTable {
@@ -55,10 +53,9 @@ impl EndLsnTable {
     }
 
     /// Returns the lowest floor that lets the table forget each transaction that has ended and is
-    /// too far below `next_xid`.
-    pub(crate) fn compute_min_floor(&self, next_xid: FullXid) -> Lsn {
-        let old_xids =
-            self.first_xid.load(SeqCst)..next_xid.0.saturating_sub(MAX_HISTORY_XID_COUNT);
+    /// more than `max_age` XIDs below `next_xid`.
+    pub(crate) fn compute_min_floor(&self, next_xid: FullXid, max_age: u64) -> Lsn {
+        let old_xids = self.first_xid.load(SeqCst)..next_xid.0.saturating_sub(max_age);
         let end_lsns = old_xids.map(|xid| Lsn(self.entries.load_word(xid)));
         (end_lsns.take_while(|&lsn| lsn != Lsn::MAX)).fold(Lsn::INVALID, Lsn::max)
     }
@@ -77,6 +74,8 @@ impl EndLsnTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const MAX_HISTORY_XID_COUNT: u64 = 1 << 30;
 
     #[test]
     fn trimming_across_wraparound_preserves_answers_from_the_floor_on() {
@@ -113,7 +112,7 @@ mod tests {
         }
         let get_floor = |xid| {
             table
-                .compute_min_floor(FullXid(MAX_HISTORY_XID_COUNT + xid))
+                .compute_min_floor(FullXid(MAX_HISTORY_XID_COUNT + xid), MAX_HISTORY_XID_COUNT)
                 .0
         };
         assert_eq!([10, 12, 13, 15].map(get_floor), [0, 300, 400, 400]);

@@ -1,5 +1,5 @@
-//! Declarations from `access/reader_hooks.h` and `access/temp_table_hooks.h`, and others that pgrx
-//! does not generate.
+//! Declarations from `access/reader_hooks.h`, `access/surgery_hooks.h` and
+//! `access/temp_table_hooks.h`, and others that pgrx does not generate.
 
 #![allow(non_snake_case)]
 
@@ -38,6 +38,10 @@ pub(crate) struct ReaderHooks {
     pub(crate) is_running_at: extern "C" fn(TransactionId, XLogRecPtr) -> bool,
     pub(crate) set_buffer_version: unsafe extern "C-unwind" fn(*mut pg_sys::BufferTag),
     pub(crate) locate_relation_map: unsafe extern "C-unwind" fn(*mut c_char),
+    pub(crate) set_planning: extern "C" fn(bool) -> bool,
+    pub(crate) record_scan: unsafe extern "C" fn(Relation, Snapshot),
+    pub(crate) check_file_growth: extern "C-unwind" fn(u64),
+    pub(crate) skip_index_entry: unsafe extern "C-unwind" fn(pg_sys::IndexScanDesc),
 }
 
 assert_layout!(
@@ -63,6 +67,23 @@ assert_layout!(
         is_running_at,
         set_buffer_version,
         locate_relation_map,
+        set_planning,
+        record_scan,
+        check_file_growth,
+        skip_index_entry,
+    }
+);
+
+#[repr(C)]
+pub(crate) struct SurgeryHooks {
+    pub(crate) record_change: extern "C" fn(pg_sys::Oid, XLogRecPtr),
+    pub(crate) check_read: unsafe extern "C-unwind" fn(*mut pg_sys::List, XLogRecPtr, bool),
+}
+
+assert_layout!(
+    SurgeryHooks = SurgeryHooks {
+        record_change,
+        check_read
     }
 );
 
@@ -119,6 +140,7 @@ assert_layout!(BTScanInsertData = BTScanInsertData { flags = heapkeyspace, scant
 unsafe extern "C" {
     pub(crate) static mut temp_table_hooks: *const TempTableHooks;
     pub(crate) static mut reader_hooks: *const ReaderHooks;
+    pub(crate) static mut surgery_hooks: *const SurgeryHooks;
     pub(crate) static mut read_access_hook:
         Option<extern "C" fn(pg_sys::Oid, pg_sys::Oid, pg_sys::Oid) -> bool>;
     pub(crate) static mut absent_role_hook: Option<extern "C" fn(pg_sys::Oid) -> bool>;

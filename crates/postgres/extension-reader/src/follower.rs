@@ -23,7 +23,7 @@ use pgrx::prelude::*;
 
 use crate::invalidations::{Message, build_database_drop_message};
 use crate::shared::{Shared, get_shared};
-use crate::{ffi, freshness, history, inherited_settings, relation_maps, retention};
+use crate::{ffi, freshness, history, inherited_settings, relation_maps, retention, settings};
 
 /// The log node's delay between batches, which adds to the freshness wait under load.
 const BATCH_INTERVAL: Duration = Duration::from_micros(250);
@@ -359,7 +359,11 @@ fn start_threads(shared: &'static Shared) -> anyhow::Result<()> {
         })
     };
     start_thread("freshness", Box::new(|| freshness::answer_requests(shared)))?;
-    start_thread("history", Box::new(|| history::maintain_history(shared)))?;
+    let max_xid_age = settings::get_max_snapshot_xid_age();
+    start_thread(
+        "history",
+        Box::new(move || history::maintain_history(shared, max_xid_age)),
+    )?;
     start_thread("pin", Box::new(|| retention::renew_pin(shared)))?;
     start_thread("holds", Box::new(move || retention::renew_holds(shared)))?;
     Ok(())

@@ -10,7 +10,8 @@ use std::time::Duration;
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::{FullXid, Lsn};
 
-use crate::shared::Shared;
+use crate::disk_reserve;
+use crate::shared::{Shared, terminate_backend};
 
 const TRIM_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -20,7 +21,9 @@ pub(crate) fn is_unreachable(shared: &Shared, lsn: Lsn) -> bool {
     lsn <= shared.positions.history_floor.get_lsn() && lsn <= shared.find_oldest_lsn()
 }
 
-pub(crate) fn maintain_history(shared: &Shared) -> ! {
+/// The history spans at most half of `max_xid_age`, whatever the retention period. Holds can extend
+/// it to all of that.
+pub(crate) fn maintain_history(shared: &Shared, max_xid_age: u64) -> ! {
     let positions = shared.positions;
     let mut floor = positions.start_lsn.get_lsn();
     let mut client = StorageClient::new(&shared.node.config);
@@ -33,8 +36,15 @@ pub(crate) fn maintain_history(shared: &Shared) -> ! {
             }
         }
         let next_xid = FullXid(positions.next_xid.load(SeqCst));
-        floor = floor.max(shared.end_lsns.compute_min_floor(next_xid));
+        floor = floor.max(shared.end_lsns.compute_min_floor(next_xid, max_xid_age / 2));
         positions.history_floor.set_lsn(floor);
+        let min_held_lsn = shared.end_lsns.compute_min_floor(next_xid, max_xid_age);
+        for process_id in shared.list_holders_below(min_held_lsn) {
+            let reason =
+                format!("its snapshot exceeds lakeshared.max_snapshot_xid_age ({max_xid_age})");
+            terminate_backend(process_id, &reason);
+        }
+        disk_reserve::restore_reserve(shared);
         let oldest_lsn = floor.min(shared.find_oldest_lsn());
         shared.end_lsns.trim_entries(oldest_lsn, next_xid);
         shared.commit_times.trim_entries(oldest_lsn);

@@ -11,6 +11,7 @@ mod class_rows;
 mod commit_times;
 mod current_privileges;
 mod cursors;
+mod disk_reserve;
 mod dump_checks;
 mod end_lsns;
 mod exported_snapshots;
@@ -24,8 +25,10 @@ mod history_view;
 mod index_prefetch;
 mod inherited_settings;
 mod invalidations;
+mod invisible_entries;
 mod lookup_errors;
 mod open_relations;
+mod planner_inputs;
 mod portal_functions;
 mod privileges;
 mod relation_maps;
@@ -37,6 +40,7 @@ mod snapshot_exporter;
 mod sparse_array;
 mod statement;
 mod storage_wait;
+mod surgery;
 mod temp_tables;
 mod time_lookup;
 mod toast;
@@ -73,6 +77,10 @@ static READER_HOOKS: ReaderHooks = ReaderHooks {
     is_running_at: statement::is_running_at,
     set_buffer_version: versions::set_buffer_version,
     locate_relation_map: relation_maps::locate_relation_map,
+    set_planning: planner_inputs::set_planning,
+    record_scan: planner_inputs::record_scan,
+    check_file_growth: disk_reserve::check_file_growth,
+    skip_index_entry: invisible_entries::skip_index_entry,
 };
 
 /// Installs a reader's hooks. The postmaster calls it once, while it preloads libraries.
@@ -92,8 +100,11 @@ pub fn install_hooks(node: &'static NodeContext) {
     unsafe { ffi::reader_hooks = &READER_HOOKS };
 }
 
-/// Installs the hooks with which a writer answers readers.
+/// Installs the hooks with which a writer answers readers, and agrees with them at each LSN.
 pub fn install_writer_hooks(node: &'static NodeContext) {
     settings::define_settings();
     writer_endpoint::install_hook(node);
+    if let Err(error) = surgery::install_hooks() {
+        error!("could not create the shared memory for pg_surgery's changes: {error}");
+    }
 }

@@ -8,12 +8,17 @@ use lakeshared_extension_pages::storage::ROUND_TRIP_COUNT;
 use pgrx::prelude::*;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting};
 
-use crate::as_of::{AsOf, format_time};
+use crate::as_of::{AsOf, format_time, parse_time_in_all_date_orders};
 use crate::shared::find_shared;
 
 pub(crate) const AS_OF_NAME: &CStr = c"lakeshared.as_of";
 pub(crate) const CURRENT_PRIVILEGES_NAME: &CStr = c"lakeshared.current_privileges";
 
+/// A terminated session has the remaining 2^26 XIDs to exit, before `end_lsns.rs` stops the server.
+const MAX_XID_AGE: i32 = i32::MAX - (1 << 26) + 1;
+const MIN_XID_AGE: i32 = 10_000;
+
+static MAX_SNAPSHOT_XID_AGE: GucSetting<i32> = GucSetting::<i32>::new(MAX_XID_AGE);
 static CURRENT_PRIVILEGES: GucSetting<bool> = GucSetting::<bool>::new(false);
 static AS_OF: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 static FRESHNESS_TIMEOUT_MILLIS: GucSetting<i32> = GucSetting::<i32>::new(10_000);
@@ -57,6 +62,16 @@ pub(crate) fn define_settings() {
         GucContext::Userset,
         GucFlags::UNIT_MS,
     );
+    GucRegistry::define_int_guc(
+        c"lakeshared.max_snapshot_xid_age",
+        c"Sets the age of a snapshot, in transactions, at which a reader terminates its session.",
+        c"",
+        &MAX_SNAPSHOT_XID_AGE,
+        MIN_XID_AGE,
+        MAX_XID_AGE,
+        GucContext::Postmaster,
+        GucFlags::default(),
+    );
     for (name, description, setting) in [
         (
             c"lakeshared.last_reader_wait_us",
@@ -85,7 +100,17 @@ unsafe extern "C-unwind" fn check_as_of(
     if text.is_empty() {
         return true;
     }
-    let as_of = AsOf::parse_value(text);
+    let is_initial = source < pg_sys::GucSource::PGC_S_INTERACTIVE;
+    let as_of = AsOf::parse_value(text).or_else(|| {
+        // `DateStyle` can change until the session starts. Then a date of another order must be unambiguous.
+        let timestamps = is_initial.then(|| parse_time_in_all_date_orders(text))?;
+        let is_usable = timestamps.len() == 1 || !IS_SESSION_STARTED.get();
+        timestamps
+            .first()
+            .copied()
+            .filter(|_| is_usable)
+            .map(AsOf::Time)
+    });
     // `PGC_S_TEST` validates a value that a function or role stores, for use on readers.
     let is_supported = find_shared().is_some() || source == pg_sys::GucSource::PGC_S_TEST;
     let (code, detail) = if as_of.is_none() {
@@ -93,7 +118,7 @@ unsafe extern "C-unwind" fn check_as_of(
         (code, c"The value must be an LSN, such as '0/16B3748', a timestamp or the name of a snapshot.")
     } else if is_supported {
         if let Some(AsOf::Time(timestamp)) = as_of
-            && (IS_SESSION_STARTED.get() || source >= pg_sys::GucSource::PGC_S_INTERACTIVE)
+            && (IS_SESSION_STARTED.get() || !is_initial)
         {
             // SAFETY: a check hook may replace the value with another from `guc_strdup`.
             unsafe {
@@ -155,6 +180,10 @@ pub(crate) fn uses_current_privileges() -> bool {
 
 pub(crate) fn get_freshness_timeout() -> Duration {
     Duration::from_millis(FRESHNESS_TIMEOUT_MILLIS.get() as u64)
+}
+
+pub(crate) fn get_max_snapshot_xid_age() -> u64 {
+    MAX_SNAPSHOT_XID_AGE.get() as u64
 }
 
 pub(crate) fn record_freshness_wait(wait: Duration) {

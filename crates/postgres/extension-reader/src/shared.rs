@@ -173,6 +173,15 @@ impl Shared {
         list_slot_lsns(|number| self.get_hold_slot(number))
     }
 
+    /// Returns the process IDs of the backends whose hold is below `lsn`.
+    pub(crate) fn list_holders_below(&self, lsn: Lsn) -> impl Iterator<Item = libc::pid_t> {
+        list_process_numbers().filter_map(move |number| {
+            let process_id = get_process_id(number)?;
+            let held_lsn = Lsn(self.get_hold_slot(number).load(SeqCst));
+            (held_lsn != Lsn::INVALID && held_lsn < lsn).then_some(process_id)
+        })
+    }
+
     pub(crate) fn find_oldest_archive_hold(&self) -> Option<Lsn> {
         list_slot_lsns(|number| self.get_archive_slot(number)).min()
     }
@@ -188,4 +197,24 @@ fn list_slot_lsns(
 fn list_process_numbers() -> std::ops::Range<pg_sys::ProcNumber> {
     // SAFETY: the postmaster sets this once, before it forks.
     0..unsafe { pg_sys::MaxBackends }
+}
+
+/// Returns `None` unless a backend has `process_number`.
+pub(crate) fn get_process_id(process_number: pg_sys::ProcNumber) -> Option<libc::pid_t> {
+    // SAFETY: `allProcs` has an entry for each process number. Its owner can change `pid` at any time.
+    let read_process_id = || unsafe {
+        let process = (*pg_sys::ProcGlobal).allProcs.add(process_number as usize);
+        (&raw const (*process).pid).read_volatile()
+    };
+    let is_valid = list_process_numbers().contains(&process_number);
+    (is_valid.then(read_process_id)).filter(|&process_id| process_id > 0)
+}
+
+/// Like `pg_terminate_backend`, but any thread can call it. It ignores a process that is no backend.
+pub(crate) fn terminate_backend(process_id: libc::pid_t, reason: &str) {
+    if list_process_numbers().any(|number| get_process_id(number) == Some(process_id)) {
+        tracing::warn!(process_id, "terminating a session because {reason}");
+        // SAFETY: the call only sends a signal.
+        unsafe { libc::kill(process_id, libc::SIGTERM) };
+    }
 }

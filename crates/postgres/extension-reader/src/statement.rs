@@ -22,7 +22,7 @@ use crate::storage_wait::{find_leader_number, set_needs_freshness, wait_for_stor
 use crate::unguarded::{self, run_guarded};
 use crate::{
     current_privileges, cursors, freshness, held_cursors, index_prefetch, open_relations,
-    portal_functions, privileges, settings, toast, view,
+    planner_inputs, portal_functions, privileges, settings, toast, view,
 };
 
 /// A new session waits this long for the handshakes that would otherwise delay its first lookup.
@@ -129,6 +129,7 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
     HAS_BEGUN_STATEMENT.set(true);
     IS_ACCESS_CHECKED.set(false);
     take_last_portal();
+    planner_inputs::set_planning(false);
     settings::convert_initial_as_of();
     // SAFETY: PostgreSQL passes a raw parse tree or null. The rest reads the backend's own state.
     let (kind, is_repeatable, has_fixed_snapshot) = unsafe {

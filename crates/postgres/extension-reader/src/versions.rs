@@ -54,6 +54,16 @@ pub(crate) fn has_fork_at(fork: ForkId, lsn: Lsn) -> bool {
     probe.finally(|| PROBE_LSN.set(None)).execute()
 }
 
+/// Returns false only if no page of `table` has changed after `lsn`, which must not precede the
+/// reader's start.
+pub(crate) fn has_page_changes(table: &pgrx::PgRelation, lsn: Lsn) -> bool {
+    let fork = to_fork_id(table.rd_locator, pg_sys::ForkNumber::MAIN_FORKNUM);
+    let written_lsns = &get_shared().written_lsns;
+    written_lsns.get_lsn(LsnKey::Size(fork)) > lsn
+        || (0..SnapshotPages.get_block_count(fork).unwrap_or(0))
+            .any(|block| written_lsns.get_page_lsn(fork.with_block(block)) > lsn)
+}
+
 pub(crate) struct SnapshotPages;
 
 impl PageSource for SnapshotPages {

@@ -289,14 +289,30 @@ pub(crate) fn list_catalog_rows<T: Ord>(
     lsn: Lsn,
     convert_row: impl Fn(pg_sys::HeapTuple) -> T,
 ) -> Vec<T> {
+    list_table_rows(
+        catalog,
+        &mut [build_oid_key(column, value)],
+        lsn,
+        convert_row,
+    )
+}
+
+/// Like [`list_catalog_rows`], for the rows of any heap table that satisfy `keys`.
+pub(crate) fn list_table_rows<T: Ord>(
+    table: Oid,
+    keys: &mut [pg_sys::ScanKeyData],
+    lsn: Lsn,
+    convert_row: impl Fn(pg_sys::HeapTuple) -> T,
+) -> Vec<T> {
     let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+    let (key_count, keys) = (keys.len() as i32, keys.as_mut_ptr());
     let mut rows = Vec::new();
     // SAFETY: this is a catalog scan, with a private copy of a snapshot whose history is held.
     unsafe {
-        let mut key = build_oid_key(column, value);
-        let table = pg_sys::table_open(catalog, lock_mode);
+        let table = pg_sys::table_open(table, lock_mode);
         let snapshot = push_snapshot(lsn);
-        let scan = pg_sys::systable_beginscan(table, Oid::INVALID, false, snapshot, 1, &mut key);
+        let scan =
+            pg_sys::systable_beginscan(table, Oid::INVALID, false, snapshot, key_count, keys);
         while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
             rows.push(convert_row(row));
         }

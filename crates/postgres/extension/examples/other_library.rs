@@ -1,7 +1,8 @@
 //! A third party's planner hooks, for `tests/test_other_libraries.py`.
 //!
 //! Its path hook needs state that its planner hook sets. It replaces the paths of each table named
-//! `hidden` by a custom path that returns no row. Like TimescaleDB, it registers a `ColumnarScan`.
+//! `hidden` by a custom path that returns no row. So it does for `archive`, while its own catalog
+//! `empty_marks` has a row. Like TimescaleDB, it registers a `ColumnarScan`.
 //! Its hook for upper relations raises an error if a path of the input relation has been freed.
 //! Its SQL function scans a table with `SnapshotSelf`, as TimescaleDB scans its catalog.
 //! Like TimescaleDB's, its utility hook refuses `CREATE TABLE AS` in a read-only transaction.
@@ -104,7 +105,10 @@ unsafe extern "C-unwind" fn replace_paths(
             pg_sys::ffi::pg_guard_ffi_boundary(|| hook(root, rel, range_index, entry));
         }
         let name = pg_sys::get_rel_name((*entry).relid);
-        if name.is_null() || CStr::from_ptr(name) != c"hidden" {
+        let has_name = |expected| !name.is_null() && CStr::from_ptr(name) == expected;
+        let is_marked =
+            || count_self_visible_rows(pg_sys::RelnameGetRelid(c"empty_marks".as_ptr())) > 0;
+        if !(has_name(c"hidden") || has_name(c"archive") && is_marked()) {
             return;
         }
         let mut path = PgBox::<pg_sys::CustomPath>::alloc_node(NodeTag::T_CustomPath);
