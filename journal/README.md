@@ -194,6 +194,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A reader's open cursor returned wrong rows after DDL](bug-cursor-after-ddl.md)
 - [A cursor missed the dropped type of a sort or group key](bug-cursor-dropped-key-type.md)
 - [A reader's cursor failed with XX000 after DROP TYPE](bug-cursor-dropped-type.md)
+- [A cursor's function missed rows that an extension's catalog excluded later](bug-cursor-extension-catalog.md)
 - [A cursor's function omitted the rows of decompressed chunks](bug-cursor-function-decompressed-chunks.md)
 - [Two more false `XX001` errors for a cursor's TOAST values](bug-cursor-missing-chunks.md)
 - [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
@@ -237,6 +238,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An outer join `ON false` tested every pair of rows](bug-false-join-condition.md)
 - [Two fault tests depended on the speed of their set-up](bug-fault-tests-setup-races.md)
 - [FETCH under as_of needed a writer after a role change](bug-fetch-needs-writer.md)
+- [The manual said that `finalize-upgrade` names every node of an earlier release](bug-finalize-equal-format.md)
 - [The first `publish-config` after an upgrade reloaded nothing](bug-first-publication.md)
 - [Float aggregates that depended on the row order](bug-float-aggregates.md)
 - [`flush` missed a failover](bug-flush-during-failover.md)
@@ -259,6 +261,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A held whole row of pg_stats had the enum label of as_of](bug-held-statistics-row.md)
 - [The history checker's columnar reads took the row path](bug-history-checker-read-pages.md)
 - [Faults in snapshots, backups and old reads](bug-history-copies.md)
+- [A reader's index scan took a round trip for each dead version of a row](bug-hot-row-round-trips.md)
 - [A log node on a hung disk gained memory without bound](bug-hung-log-disk-memory.md)
 - [Hung log disks ignored `writer.majority_timeout`](bug-hung-log-disks.md)
 - [Hydration took memory outside the storage node's limits](bug-hydration-memory.md)
@@ -464,9 +467,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A columnar scan leaked a subtransaction, and later statements were never committed](bug-subtransaction-in-scan.md)
 - [`summarize_wal` kept local WAL forever](bug-summarize-wal.md)
 - [A superuser's REPEATABLE READ query failed at the start of a log outage](bug-superuser-snapshot-in-log-outage.md)
+- [An older snapshot saw a `pg_surgery` change only in the writer's pages](bug-surgery-older-snapshot.md)
 - [`pg_dumpall` lost tablespaces' locations](bug-tablespace-location.md)
 - [Two checks of a tablespace relied on relation files](bug-tablespace-without-files.md)
 - [After an upgrade, a copy of `template0` has the old `lakeshared.scans` (open)](bug-template0-extension-version.md)
+- [A temporary table filled a reader's disk and ended all sessions](bug-temporary-data-fills-reader.md)
 - [A reader could not drop a temporary table after its operator class](bug-temporary-index-operator-class.md)
 - [A temporary table delayed a stop during a storage outage](bug-temporary-table-blocks-stop.md)
 - [TimescaleDB refuses a reader's CREATE TEMP TABLE AS](bug-timescaledb-temporary-table.md)
@@ -480,6 +485,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Waits on the writer without a bound or cancellation](bug-unbounded-writer-waits.md)
 - [Plans and wide tables exhausted the nodes' memory](bug-unbudgeted-memory.md)
 - [Some messages ran user code on a reader without a statement's checks](bug-unchecked-reader-messages.md)
+- [The undo recipes committed a part of the rows](bug-undo-partial-rows.md)
 - [The recipe for `DROP TABLE` restored a partitioned table empty](bug-undo-partitioned-table.md)
 - [A writer with a longer `log.lease` than the log nodes outlived its lease](bug-unequal-lease.md)
 - [Some objects were never deleted](bug-unfreed-objects.md)

@@ -3,16 +3,18 @@
 import json
 import os
 import re
+import select
+import socket
 import subprocess
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 
 import psycopg
 import pytest
 from psycopg import errors
-from psycopg.conninfo import make_conninfo
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from harness.cluster import (
     DIST_DIRECTORY,
@@ -173,9 +175,20 @@ def test_time_keeps_the_zone_in_which_it_was_set(reader):
         reader.execute("SELECT 1")
 
 
+def run_recipe(cluster, name, reader_dsn, time, directory):
+    """Runs the commands of docs/history.md, and returns their exit code."""
+    manual = (REPOSITORY_ROOT / "docs" / "history.md").read_text()
+    recipes = dict(re.findall(r"(?ms)^# (UPDATE|DROP) .*?\n(.*?)\n(?:\n|```)", manual))
+    environment = os.environ | {
+        "PATH": f"{DIST_DIRECTORY / 'bin'}:{os.environ['PATH']}",
+        "PAST": make_conninfo(reader_dsn, options=f"-c lakeshared.as_of={time.replace(' ', 'T')}"),
+        "WRITER_DSN": cluster.dsn,
+    }
+    return subprocess.run(["bash", "-c", recipes[name]], env=environment, cwd=directory).returncode
+
+
 @pytest.mark.parametrize("is_partitioned", [False, True])
-def test_recipes_undo_an_update_and_a_drop(cluster, is_partitioned):
-    """It runs the commands of docs/history.md."""
+def test_recipes_undo_an_update_and_a_drop(cluster, tmp_path, is_partitioned):
     cluster.query(CREATE_LOANS.format("fees"))
     if is_partitioned:
         cluster.query(
@@ -185,27 +198,50 @@ def test_recipes_undo_an_update_and_a_drop(cluster, is_partitioned):
         )
     _, time = read_position(cluster)
     cluster.query("UPDATE fees SET balance = 0")
-    past = make_conninfo(
-        cluster.reader_dsn, options=f"-c lakeshared.as_of={time.replace(' ', 'T')}"
-    )
-
-    manual = (REPOSITORY_ROOT / "docs" / "history.md").read_text()
-    recipes = dict(re.findall(r"(?ms)^# (UPDATE|DROP) .*?\n(.*?)\n(?:\n|```)", manual))
-    path = f"{DIST_DIRECTORY / 'bin'}:{os.environ['PATH']}"
-    environment = {**os.environ, "PATH": path, "PAST": past, "WRITER_DSN": cluster.dsn}
-
-    def run_recipe(name):
-        subprocess.run(
-            ["bash", "-eo", "pipefail", "-c", recipes[name]], env=environment, check=True
-        )
-
-    run_recipe("UPDATE")
+    assert run_recipe(cluster, "UPDATE", cluster.reader_dsn, time, tmp_path) == 0
     assert cluster.query("SELECT sum(balance) FROM fees") == [(5_000_000,)]
     cluster.query("DROP TABLE fees")
     wait_until_archived(cluster, read_position(cluster)[0])
-    run_recipe("DROP")
+    assert run_recipe(cluster, "DROP", cluster.reader_dsn, time, tmp_path) == 0
     assert cluster.query("SELECT sum(balance) FROM fees") == [(5_000_000,)]
     cluster.query("DROP TABLE fees")
+
+
+@contextmanager
+def interrupt_first_copy(dsn):
+    """Yields a DSN for one connection, which ends after 100 kB of a COPY's rows."""
+    options = conninfo_to_dict(dsn)
+
+    def relay_messages():
+        server = socket.create_connection((options["host"], options["port"]))
+        with server, listener.accept()[0] as client:
+            is_copying, byte_count = False, 0
+            while byte_count < 100_000:
+                [source, *_], _, _ = select.select([client, server], [], [])
+                data = source.recv(4096)
+                assert data, "the connection ended before its COPY"
+                (server if source is client else client).sendall(data)
+                is_copying |= b"TO STDOUT" in data.upper()
+                byte_count += len(data) * is_copying
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
+        listener.settimeout(60)
+        task = executor.submit(relay_messages)
+        yield make_conninfo(dsn, port=listener.getsockname()[1], sslmode="disable")
+        task.result()
+
+
+def test_recipes_change_nothing_if_the_reader_fails(cluster, tmp_path):
+    cluster.query(CREATE_LOANS.format("fees"))
+    _, time = read_position(cluster)
+    cluster.query("UPDATE fees SET balance = 0")
+    with interrupt_first_copy(cluster.reader_dsn) as dsn:
+        assert run_recipe(cluster, "UPDATE", dsn, time, tmp_path) != 0
+    assert cluster.query("SELECT sum(balance) FROM fees") == [(0,)]
+    cluster.query("DROP TABLE fees")
+    with interrupt_first_copy(cluster.reader_dsn) as dsn:
+        assert run_recipe(cluster, "DROP", dsn, time, tmp_path) != 0
+    assert cluster.query("SELECT to_regclass('fees')") == [(None,)]
 
 
 def test_bad_arguments_change_nothing(cluster):
