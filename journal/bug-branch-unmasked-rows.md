@@ -17,9 +17,14 @@ or prepared transaction, deletes the statistics, and analyzes each table. `ANALY
 
 A new tester (a model) broke the first version twice. It checked only the last connection of `psql`, so `\connect` still rolled a transaction back silently; now each session
 of the script reports its own rollback at exit. And its logins lacked the options of the other tools, so a login trigger in any database kept the branch closed.
-Another tester (a model) found that a failed block passed under `ON_ERROR_STOP off`, since it aborts before the exit. Such an abort now fails the script too.
+Another tester (a model) found that a failed block passed under `ON_ERROR_STOP off`, since it aborts before the exit. The fix for that watched
+for aborts in the server, and missed a block that failed after a `SAVEPOINT`. It could not see an error of `psql` itself either, such as a missing
+`\include` or `\if :undefined`, and let a failed statement outside a block pass.
+
+There is now one rule for errors: the script fails if `psql` prints one, whatever its exit status. No variable of `psql` and no setting of the server suppresses
+that message. The server's log hook lost for that reason, since `log_min_messages` disables it. A file with a NUL byte is refused, because `psql` drops the rest of such a line silently.
 
 **Cost.** A branch with a script opens only after `ANALYZE` of all tables, which reads up to 30,000 pages of each. A prepared transaction cannot be committed on a branch.
-A branch must have started once before it can have branches.
+A script cannot ignore an error, except in a `DO` block. A branch must have started once before it can have branches.
 
 **Test.** `tests/test_branch_masking.py`.

@@ -14,6 +14,7 @@ UPDATE customers SET name = 'masked' WHERE name = 'personal';
 BEGIN; CREATE TEMP TABLE scratch (); ROLLBACK;
 CREATE TEMP TABLE scratch ();
 DELETE FROM notes;
+DO $$BEGIN DROP TABLE missing; EXCEPTION WHEN undefined_table THEN RAISE NOTICE 'a: error: b'; END$$;
 """
 
 
@@ -137,10 +138,7 @@ def test_branch_of_a_position_before_the_end_of_the_script_is_refused(cluster, b
         "",
         "\n\\quit\n",
         ";\n\\set ON_ERROR_STOP off\nDROP TABLE missing",
-        pytest.param(
-            "; SAVEPOINT s;\n\\set ON_ERROR_STOP off\nDROP TABLE missing; COMMIT",
-            marks=pytest.mark.xfail(reason="this COMMIT acts like a ROLLBACK", strict=False),
-        ),
+        "; SAVEPOINT s;\n\\set ON_ERROR_STOP off\nDROP TABLE missing; COMMIT",
         "; PREPARE TRANSACTION 'mask'",
         ";\n\\connect second\nDELETE FROM notes; COMMIT",
         "; CREATE TEMP TABLE scratch (); SET application_name = other;\n\\connect second\n",
@@ -150,6 +148,28 @@ def test_script_that_does_not_commit_fails(cluster, start_cluster, tmp_path, end
     (tmp_path / "mask.sql").write_text(f"BEGIN; UPDATE customers SET name = 'masked'{ending}")
     options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/mask.sql"]
     with pytest.raises(RuntimeError, match="the script must commit"):
+        start_cluster(*SMALL_OPTIONS, *options)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "\\unset ON_ERROR_STOP\nSET log_min_messages = panic; UPDATE customers SET missing = 0",
+        "\\set ON_ERROR_STOP off\n\\include missing.sql",
+        "\\if :undefined\nUPDATE customers SET name = 'masked';\n\\endif",
+    ],
+)
+def test_error_that_does_not_stop_psql_fails_the_script(cluster, start_cluster, tmp_path, script):
+    (tmp_path / "mask.sql").write_text(script)
+    options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/mask.sql"]
+    with pytest.raises(RuntimeError, match=r"without any error: .*(missing|undefined)"):
+        start_cluster(*SMALL_OPTIONS, *options)
+
+
+def test_script_with_nul_bytes_is_refused(cluster, start_cluster, tmp_path):
+    (tmp_path / "mask.sql").write_text("UPDATE customers SET name = 'masked'", "utf-16-be")
+    options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/mask.sql"]
+    with pytest.raises(RuntimeError, match="contains a NUL byte"):
         start_cluster(*SMALL_OPTIONS, *options)
 
 

@@ -2,11 +2,11 @@
 //! passwords and runs the initial script. It admits only tool sessions until then. After a crash, the
 //! next writer starts over.
 
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_int, c_void};
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -27,10 +27,11 @@ use crate::tool_sessions::{
 };
 
 /// Each session of the script holds a shared lock on this file, and deletes it if it ends inside a
-/// transaction, or an error aborts a transaction block. `psql` can succeed after such a rollback.
+/// transaction. `psql` reports no error for that rollback.
 const SCRIPT_SESSIONS_PATH: &str = "lakeshared.branch.sessions";
-/// `ROLLBACK` changes this status before it aborts the transaction, and an error does not.
-const IN_BLOCK_STATUS: c_char = b'T' as c_char;
+/// The severities that `psql` prints, for its own messages and the server's. The build has no translations.
+const ERROR_SEVERITIES: [&str; 4] = ["error", "ERROR", "FATAL", "PANIC"];
+const NOTICE_SEVERITIES: [&str; 6] = ["warning", "WARNING", "NOTICE", "INFO", "LOG", "DEBUG"];
 const UNCOMMITTED_MESSAGE: &str =
     "the script must commit each transaction before it ends or changes its connection";
 const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -111,10 +112,7 @@ unsafe extern "C-unwind" fn check_client(port: *mut pg_sys::Port, status: c_int)
 fn register_script_session() {
     extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _: *mut c_void) {
         // SAFETY: a backend has one thread.
-        let is_unrequested = unsafe {
-            pg_sys::proc_exit_inprogress || pg_sys::TransactionBlockStatusCode() == IN_BLOCK_STATUS
-        };
-        if event == pg_sys::XactEvent::XACT_EVENT_ABORT && is_unrequested {
+        if event == pg_sys::XactEvent::XACT_EVENT_ABORT && unsafe { pg_sys::proc_exit_inprogress } {
             // Another session can have deleted it.
             let _ = std::fs::remove_file(SCRIPT_SESSIONS_PATH);
         }
@@ -200,13 +198,25 @@ fn build_scram_secret(password: &str) -> anyhow::Result<String> {
 fn run_initial_script(node: &NodeContext, script: &[u8]) -> anyhow::Result<()> {
     let sessions_file = File::create(SCRIPT_SESSIONS_PATH)?;
     let mut command = build_psql_command(node, SCRIPT_SUFFIX)?;
-    run_psql(command.stdout(Stdio::null()), script)?;
+    let output = run_psql(command.env_remove("PG_COLOR").stdout(Stdio::null()), script)?;
+    // The script can change which errors affect the exit status, but `psql` prints all of them.
+    let messages = String::from_utf8_lossy(&output.stderr);
+    if let Some(line) = messages.lines().find(|line| is_error_message(line)) {
+        bail!("the script must commit its changes without any error: {line}");
+    }
     // It waits until the backends have exited.
     sessions_file.lock()?;
     match std::fs::remove_file(SCRIPT_SESSIONS_PATH) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => bail!(UNCOMMITTED_MESSAGE),
         result => Ok(result?),
     }
+}
+
+/// The severity follows the file name and line number, if `line` has those.
+fn is_error_message(line: &str) -> bool {
+    line.split(": ")
+        .take_while(|field| !NOTICE_SEVERITIES.contains(field))
+        .any(|field| ERROR_SEVERITIES.contains(&field))
 }
 
 /// Returns the OIDs that `query` selects.
@@ -223,7 +233,7 @@ fn run_statements(node: &NodeContext, database: &str, statements: &str) -> anyho
         .args(["--quiet", "--tuples-only", "--no-align"])
         .envs([("PGOPTIONS", &*options), ("PGCLIENTENCODING", "SQL_ASCII")])
         .stdout(Stdio::piped());
-    run_psql(&mut command, format!("{statements}\n").as_bytes())
+    Ok(run_psql(&mut command, format!("{statements}\n").as_bytes())?.stdout)
 }
 
 fn build_psql_command(node: &NodeContext, application_suffix: &str) -> anyhow::Result<Command> {
@@ -255,8 +265,8 @@ fn build_psql_command(node: &NodeContext, application_suffix: &str) -> anyhow::R
     Ok(command)
 }
 
-/// Returns the standard output, if that of `command` is a pipe.
-fn run_psql(command: &mut Command, script: &[u8]) -> anyhow::Result<Vec<u8>> {
+/// The result has the standard output only if that of `command` is a pipe.
+fn run_psql(command: &mut Command, script: &[u8]) -> anyhow::Result<Output> {
     let mut child = command
         .stdin(Stdio::piped())
         .stderr(Stdio::piped())
@@ -280,5 +290,5 @@ fn run_psql(command: &mut Command, script: &[u8]) -> anyhow::Result<Vec<u8>> {
         "{}",
         String::from_utf8_lossy(&output.stderr).trim_end()
     );
-    Ok(output.stdout)
+    Ok(output)
 }

@@ -111,6 +111,11 @@ impl BranchOptions {
             script.len() <= MAX_SCRIPT_BYTES,
             "--init-sql exceeds {MAX_SCRIPT_BYTES} bytes"
         );
+        // `psql` ignores the rest of a line after a NUL byte.
+        ensure!(
+            !script.contains(&0),
+            "--init-sql contains a NUL byte; convert a UTF-16 file to UTF-8"
+        );
         let initial_script = script
             .strip_prefix("\u{feff}".as_bytes())
             .unwrap_or(&script)
