@@ -120,6 +120,32 @@ def test_views_are_refreshed_in_order_and_in_the_zone_of_the_application(
     assert run_sql(migration.target, query) == [("America/New_York", "Asia/Tokyo")]
 
 
+def test_chain_of_views_that_catch_errors_has_no_result_of_a_handler(cluster, stock_dsn):
+    """Each view reads the next one. `volatile` changes at every refresh."""
+    schema = """
+        CREATE FUNCTION read_total(name text) RETURNS int LANGUAGE plpgsql AS $$
+            DECLARE total int;
+            BEGIN EXECUTE 'SELECT total FROM public.' || name INTO total; RETURN total;
+            EXCEPTION WHEN OTHERS THEN RETURN -1; END$$;
+        CREATE MATERIALIZED VIEW document AS
+            SELECT query_to_xml('TABLE public.level1', false, true, '')::text WITH NO DATA;
+        CREATE MATERIALIZED VIEW volatile AS SELECT read_total('level1') AS total, random();
+        CREATE MATERIALIZED VIEW level1 AS SELECT read_total('level2') AS total, now() AS item;
+        CREATE MATERIALIZED VIEW level2 AS SELECT read_total('level3') AS total;
+        CREATE MATERIALIZED VIEW level3 AS SELECT read_total('level4') AS total;
+        CREATE MATERIALIZED VIEW level4 AS SELECT 7 AS total;
+        REFRESH MATERIALIZED VIEW level3; REFRESH MATERIALIZED VIEW level2;
+        REFRESH MATERIALIZED VIEW level1; REFRESH MATERIALIZED VIEW volatile;
+        REFRESH MATERIALIZED VIEW document"""
+    migration = Migration(cluster, stock_dsn, "view_chain", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    query = """SELECT volatile.total, level1.total, level2.total, level3.total,
+        query_to_xml LIKE '%<total>7<%' FROM volatile, level1, level2, level3, document"""
+    assert run_sql(migration.source, query) == [(7, 7, 7, 7, True)]
+    assert run_sql(migration.target, query) == [(7, 7, 7, 7, True)]
+
+
 def test_triggers_policies_and_unvalidated_constraints_do_not_affect_the_copy(cluster, stock_dsn):
     schema = """
         CREATE ROLE app; CREATE DOMAIN quantity int;

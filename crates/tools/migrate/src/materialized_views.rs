@@ -1,8 +1,12 @@
 //! Refreshes the cluster's materialized views. PostgreSQL runs each view's query as its owner.
 
+use std::collections::BTreeSet;
+
 use serde::Deserialize;
 
 use crate::attempt::Attempt;
+use crate::server::Server;
+use crate::session::Session;
 
 /// The cluster's queries evaluate these expressions with its defaults, not with the refresh's settings.
 const REBUILD_EXPRESSION_INDEXES: &str = "
@@ -14,7 +18,7 @@ struct View {
     name: String,
     is_populated: bool,
     setting_statements: String,
-    /// Also through another view.
+    /// Also through another view or a row policy. Built-in functions that run a query count too.
     calls_user_function: bool,
 }
 
@@ -25,6 +29,42 @@ impl View {
             self.setting_statements, self.name
         )
     }
+
+    /// Returns whether the refresh has changed the rows.
+    fn refresh_and_compare(&self, session: &mut Session) -> anyhow::Result<bool> {
+        let checksum_query = format!(
+            "SELECT count(*), sum(hashtextextended(ROW(item.*)::text COLLATE \"C\", 0)) FROM {} item",
+            self.name
+        );
+        let old_checksum =
+            session.query_row(&format!("{}{checksum_query}", self.setting_statements))?;
+        session.run_script(&format!("REFRESH MATERIALIZED VIEW {}", self.name))?;
+        Ok(session.query_row(&checksum_query)? != old_checksum)
+    }
+}
+
+/// Refreshes `views` in passes, until none has rows from an outdated input.
+///
+/// A view that is outdated after a pass ends a chain of other views, with one changed view for each
+/// pass. That bounds the passes also if a view changes at every refresh. They share one transaction,
+/// so that `now()` changes no view twice.
+fn refresh_until_stable(target: &Server, views: &[&View]) -> anyhow::Result<()> {
+    let mut session = Session::open(target)?;
+    session.run_script("BEGIN")?;
+    let mut changed_names = BTreeSet::new();
+    for pass_count in 1..=views.len() {
+        let mut has_changed = false;
+        for view in views {
+            if view.refresh_and_compare(&mut session)? {
+                has_changed = true;
+                changed_names.insert(&view.name);
+            }
+        }
+        if !has_changed || pass_count > changed_names.len() {
+            break;
+        }
+    }
+    session.run_script("COMMIT").map(drop)
 }
 
 impl Attempt {
@@ -66,11 +106,8 @@ impl Attempt {
         }
         let first_stale_index = (refreshed_views.iter()).position(|view| view.calls_user_function);
         if first_stale_index.is_some_and(|index| index + 1 < refreshed_views.len()) {
-            let scripts = (refreshed_views
-                .iter()
-                .filter(|view| view.calls_user_function))
-            .map(|view| view.build_refresh_script(true));
-            target.run_script(&String::from_iter(scripts))?;
+            let views = (refreshed_views.iter()).filter(|view| view.calls_user_function);
+            refresh_until_stable(&target, &Vec::from_iter(views))?;
         }
         target.run_script(REBUILD_EXPRESSION_INDEXES).map(drop)
     }

@@ -3,8 +3,15 @@
 WITH RECURSIVE view_inputs AS (
     SELECT ev_class AS oid, refclassid, refobjid FROM pg_rewrite
     JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid WHERE ev_type = '1'
+    UNION ALL
+    SELECT polrelid, refclassid, refobjid FROM pg_policy
+    JOIN pg_depend ON classid = 'pg_policy'::regclass AND objid = pg_policy.oid
 ), function_callers AS (
     SELECT oid FROM view_inputs WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND refobjid >= 16384
+    UNION
+    -- These built-in functions run a query, and no dependency on them is recorded.
+    SELECT ev_class FROM pg_rewrite JOIN pg_proc ON strpos(ev_action::text, format(':funcid %s ', pg_proc.oid)) > 0
+    WHERE pg_rewrite.oid >= 16384 AND pg_proc.oid < 16384 AND proname ~ '_to_xml(_and_xmlschema)?$|^ts_(stat|rewrite)$'
     UNION
     SELECT view_inputs.oid FROM view_inputs
     JOIN function_callers ON refclassid = 'pg_class'::regclass AND refobjid = function_callers.oid
@@ -22,10 +29,12 @@ WITH RECURSIVE view_inputs AS (
         'default_text_search_config', 'xmlbinary', 'xmloption', 'transform_null_equals')
 )
 SELECT oid::regclass AS name, relispopulated AS is_populated, (
-    -- The name of a text search configuration depends on the search path, which is local to each block.
+    -- The name of a text search configuration depends on the search path, which each block restores.
     -- As at a login, one that no longer exists is ignored. So is a locale that the writer's host lacks.
     SELECT string_agg(format('DO %L;', format(
-        'BEGIN PERFORM set_config(''search_path'', %L, true); PERFORM pg_catalog.set_config(%L, %L, false); %s END',
+        'DECLARE original_path text := current_setting(''search_path'');
+        BEGIN PERFORM set_config(''search_path'', %L, true); PERFORM pg_catalog.set_config(%L, %L, false);
+        PERFORM pg_catalog.set_config(''search_path'', original_path, true); %s END',
         replace(coalesce((SELECT value FROM role_settings WHERE name = 'search_path' AND setrole IN (0, relowner)
             ORDER BY setrole DESC, setdatabase DESC LIMIT 1), '"$user", public'), '"$user"', relowner::regrole::text),
         name,
