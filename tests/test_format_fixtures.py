@@ -122,12 +122,15 @@ def test_current_build_reads_and_extends_the_fixture(opened_cluster):
     check_integrity(cluster)
 
 
-@pytest.mark.xfail(reason="an upgrade does not update the extension in template0", strict=False)
-@pytest.mark.parametrize("stopped_cluster", ARCHIVE_PATHS[:1], indirect=True)
 def test_database_from_template0_has_the_current_scans_view(opened_cluster):
+    wait_until(
+        lambda: "finished updating the extension" in opened_cluster.read_log("writer1"),
+        "the writer has updated template0",
+    )
     opened_cluster.query("CREATE DATABASE ledger TEMPLATE template0")
     with opened_cluster.connect("ledger") as connection:
         connection.execute("SELECT cpu_time FROM lakeshared.scans")
+        connection.execute("TABLE lakeshared.history")
 
 
 def publish_and_get_field_ids(cluster):

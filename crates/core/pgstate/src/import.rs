@@ -19,7 +19,9 @@ use crate::slru::{SEGMENT_BYTES, SLRU_DIRECTORIES, Segment, create_empty_slrus};
 use crate::state::Header;
 use crate::tablespaces::{TABLESPACE_LOCATION_DIRECTORY, get_location_path};
 use crate::versioned::Versioned;
-use crate::{Counters, ForkState, StateError, SystemState, VERIFIED_DESCRIPTORS_PATH};
+use crate::{
+    Counters, ForkState, StateError, SystemState, UPDATED_TEMPLATE_PATH, VERIFIED_DESCRIPTORS_PATH,
+};
 
 const BLOCKS_PER_FILE: u64 = 131_072;
 const DESCRIPTOR_DIRECTORY: &str = "lakeshared_descriptors";
@@ -78,6 +80,7 @@ pub fn read_data_directory(path: &Path) -> Result<ImportedDirectory, StateError>
         }
     }
     state.put_file(VERIFIED_DESCRIPTORS_PATH, &[])?;
+    state.put_file(UPDATED_TEMPLATE_PATH, &[])?;
     Ok(ImportedDirectory { state, forks })
 }
 

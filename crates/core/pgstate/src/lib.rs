@@ -48,6 +48,7 @@ pub use pending_descriptors::VERIFIED_DESCRIPTORS_PATH;
 pub use relations::{ForkState, RelationState};
 pub use segment::create_multixact_spill_file;
 pub use state::{Effect, SystemState};
+pub use stored_files::UPDATED_TEMPLATE_PATH;
 pub use tablespaces::TABLESPACE_LOCATION_DIRECTORY;
 pub use transactions::{TransactionStatus, get_last_reserved_xid};
 pub use unlogged_lsn::{read_unlogged_lsn, write_unlogged_lsn};

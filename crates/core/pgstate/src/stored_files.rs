@@ -11,6 +11,9 @@ use serde_bytes::ByteBuf;
 use crate::versioned::Versioned;
 use crate::{StateError, SystemState};
 
+/// An empty stored file. Without it, `template0` can have a version of the extension below 3.
+pub const UPDATED_TEMPLATE_PATH: &str = "lakeshared_updated_template";
+
 /// Contents by path, which is relative to the data directory.
 pub(crate) type StoredFiles = BTreeMap<String, Versioned<ByteBuf>>;
 

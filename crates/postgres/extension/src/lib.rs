@@ -11,6 +11,7 @@ mod session_move;
 mod session_state;
 mod snapshot_setting;
 mod status;
+mod template_upgrade;
 mod tool_sessions;
 mod transaction_status;
 
@@ -54,4 +55,8 @@ pub extern "C-unwind" fn _PG_init() {
         branch_setup::install_hooks(node);
     }
     lakeshared_extension_pushdown::install_hooks(node);
+    // The last registration cannot take another worker's slot.
+    if node.role != Role::Reader {
+        template_upgrade::register_worker();
+    }
 }
