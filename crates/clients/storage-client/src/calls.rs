@@ -173,11 +173,24 @@ impl StorageClient {
     /// Returns once every shard's manifest covers `lsn`. With `image_all_stripes`, every change at
     /// or below `lsn` is also in an image.
     pub fn flush_shards(&mut self, lsn: Lsn, image_all_stripes: bool) -> Result<(), ClientError> {
+        let result = self.flush_shards_while(lsn, image_all_stripes, &mut || true);
+        result.map(drop)
+    }
+
+    /// Like [`Self::flush_shards`], but returns false once `should_continue` does. That runs every few milliseconds.
+    pub fn flush_shards_while(
+        &mut self,
+        lsn: Lsn,
+        image_all_stripes: bool,
+        should_continue: &mut dyn FnMut() -> bool,
+    ) -> Result<bool, ClientError> {
         let mut flushed_layout = None;
         while flushed_layout.replace(self.layout) != Some(self.layout) {
-            self.flush_layout(self.layout, lsn, image_all_stripes)?;
+            if !self.flush_layout_while(self.layout, lsn, image_all_stripes, should_continue)? {
+                return Ok(false);
+            }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Like [`Self::flush_shards`], for the serving or the next `layout`.
@@ -187,6 +200,17 @@ impl StorageClient {
         lsn: Lsn,
         image_all_stripes: bool,
     ) -> Result<(), ClientError> {
+        let result = self.flush_layout_while(layout, lsn, image_all_stripes, &mut || true);
+        result.map(drop)
+    }
+
+    fn flush_layout_while(
+        &mut self,
+        layout: ShardLayout,
+        lsn: Lsn,
+        image_all_stripes: bool,
+        should_continue: &mut dyn FnMut() -> bool,
+    ) -> Result<bool, ClientError> {
         self.cancel_abandoned_call();
         for shard in layout.list_shards() {
             let request = Request::Flush {
@@ -197,11 +221,16 @@ impl StorageClient {
             self.call_tickets.push(ticket);
         }
         for ticket in self.call_tickets.clone() {
-            if self.wait_for_response(ticket, &mut || {})? != Response::Flushed {
-                return Err(ClientError::UnexpectedResponse);
+            loop {
+                match self.poll_response(ticket, Duration::MAX).transpose()? {
+                    Some(Response::Flushed) => break,
+                    Some(_) => return Err(ClientError::UnexpectedResponse),
+                    None if should_continue() => {}
+                    None => return Ok(false),
+                }
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     fn call_shard(

@@ -160,27 +160,21 @@ impl Change<'_> {
                 return Ok(());
             }
             reports = fetch_cluster_report(self.config);
+            self.check_plan()?;
             let [committed_lsn, min_lsn] =
                 [committed_lsn, required_lsn].map(Option::unwrap_or_default);
-            if let Some(executed_plan) = &self.executed_plan {
-                let plan = self.get_plan().shards;
-                ensure!(
-                    !plan.cancels_change(executed_plan),
-                    "a node has failed, joined or returned"
-                );
-                if let ShardPlan::Move {
-                    reason: MoveReason::UnservedShard,
-                    ..
-                } = executed_plan
-                {
-                    match check_urgent_followers(
-                        &placement,
-                        &reports,
-                        *first_lsn.get_or_insert(committed_lsn),
-                    ) {
-                        Err(_) if start_time.elapsed() < timeout => continue,
-                        result => break result?,
-                    }
+            if let Some(ShardPlan::Move {
+                reason: MoveReason::UnservedShard,
+                ..
+            }) = &self.executed_plan
+            {
+                match check_urgent_followers(
+                    &placement,
+                    &reports,
+                    *first_lsn.get_or_insert(committed_lsn),
+                ) {
+                    Err(_) if start_time.elapsed() < timeout => continue,
+                    result => break result?,
                 }
             }
             match check_next_followers(self.config, &placement, &reports, committed_lsn, min_lsn) {
@@ -193,7 +187,7 @@ impl Change<'_> {
                         ));
                         find_max_applied_lsn(&reports)
                     });
-                    if let Err(error) = self.publish_through(lsn) {
+                    if let Err(error) = self.publish_through(lsn)? {
                         self.report_progress(&format!(
                             "Not every shard has published {lsn}: {error:#}"
                         ));
@@ -202,12 +196,24 @@ impl Change<'_> {
                     required_lsn = Some(lsn);
                 }
                 Err(_) if start_time.elapsed() < timeout => {
-                    unpublished_lsn.take_if(|lsn| self.publish_through(*lsn).is_ok());
+                    if let Some(lsn) = unpublished_lsn
+                        && self.publish_through(lsn)?.is_ok()
+                    {
+                        unpublished_lsn = None;
+                    }
                 }
                 result => result.context("no shard has moved; repeat the command to go on")?,
             }
         }
         self.apply_step(Placement::switch_followers)
+    }
+
+    /// Fails if this change is a repair that the newest plan cancels.
+    fn check_plan(&self) -> anyhow::Result<()> {
+        let is_cancelled = (self.executed_plan.as_ref())
+            .is_some_and(|executed_plan| self.get_plan().shards.cancels_change(executed_plan));
+        ensure!(!is_cancelled, "a node has failed, joined or returned");
+        Ok(())
     }
 
     /// Returns the end of a new WAL record.
@@ -219,10 +225,22 @@ impl Change<'_> {
     }
 
     /// Has new manifests written, which show whether a storage follower reaches the object store.
-    fn publish_through(&self, lsn: Lsn) -> Result<(), ClientError> {
+    /// The outer error ends the change. The wait also ends if another process switches the followers.
+    fn publish_through(&mut self, lsn: Lsn) -> anyhow::Result<Result<(), ClientError>> {
         let mut client = StorageClient::new(self.config);
         client.set_timeout(PUBLICATION_TIMEOUT);
-        client.flush_shards(lsn, false)
+        let (mut check_time, mut check_result) = (Instant::now(), Ok(()));
+        let flush_result = client.flush_shards_while(lsn, false, &mut || {
+            if check_time.elapsed() >= CHECK_INTERVAL {
+                check_result = self.refresh_record().and_then(|()| match self.get_phase() {
+                    Some(ChangePhase::Loading) => self.check_plan(),
+                    _ => Ok(()),
+                });
+                check_time = Instant::now();
+            }
+            check_result.is_ok() && self.get_phase() == Some(ChangePhase::Loading)
+        });
+        check_result.map(|()| flush_result.map(drop))
     }
 
     /// Releases the previous followers once the scans that can use them have ended.

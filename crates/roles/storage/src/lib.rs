@@ -42,6 +42,7 @@ mod version;
 pub use creation::{InitialShards, ProgressCallback};
 pub use history::{HistorySource, RestoreTarget};
 pub use import::upload_data_directory;
+pub use maintenance::count_unimaged_stripes;
 pub use node::run_node;
 pub use restore::{RestoreReport, find_published_position, restore_cluster};
 pub use subscriptions::DetachedSubscription;

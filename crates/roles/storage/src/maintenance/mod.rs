@@ -27,6 +27,7 @@ pub(crate) use failures::JobFailures;
 pub(crate) use flush::build_tables;
 pub(crate) use history::remove_expired_history;
 use owner::Owner;
+pub use policy::count_unimaged_stripes;
 pub(crate) use policy::is_imaged_through;
 pub(crate) use scheduler::{MaintenanceTask, PeerManifests, run_maintenance, watch_peers};
 use stall::StallTimer;

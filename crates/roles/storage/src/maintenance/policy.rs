@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use lakeshared_config::StorageSettings;
-use lakeshared_lake::ImageKind;
+use lakeshared_lake::{ImageKind, Manifest};
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::{Fork, Lsn, PAGE_SIZE, ShardMap, StripeId};
 
@@ -107,6 +107,18 @@ pub(crate) fn is_imaged_through(catalog: &Catalog, lsn: Lsn) -> bool {
         && (lsn == Lsn::INVALID
             || (compute_backlogs(catalog).values()).all(|backlog| lsn <= backlog.start_lsn) && list_altered_stripes(catalog, lsn).next().is_none())
         && list_unscannable_stripes(catalog).is_empty()
+}
+
+/// Returns the number of stripes that need an image before images hold every published change at or below `lsn`.
+pub fn count_unimaged_stripes(manifest: &Manifest, lsn: Lsn) -> anyhow::Result<usize> {
+    let catalog = Catalog::decode(manifest)?;
+    let mut stripes = list_unscannable_stripes(&catalog);
+    stripes.extend(list_altered_stripes(&catalog, lsn));
+    let backlogs = compute_backlogs(&catalog).into_iter();
+    stripes.extend(
+        backlogs.filter_map(|(stripe, backlog)| (backlog.start_lsn < lsn).then_some(stripe)),
+    );
+    Ok(stripes.len())
 }
 
 /// Returns the uncompressed size of each log file, approximately.

@@ -1,5 +1,6 @@
 //! Commands that act on a cluster, given its configuration file.
 
+mod flush;
 mod status;
 
 use std::io::{Write, stdout};
@@ -10,11 +11,7 @@ use anyhow::Context;
 use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_membership::{ChangeTimeouts, load_topology, load_topology_within};
 use lakeshared_net::CertificateAuthority;
-use lakeshared_sql_client::{
-    SELECT_SNAPSHOT_LSN, build_proxy_dsn, build_reader_dsn, build_writer_dsn, connect_to_writer,
-};
-use lakeshared_storage_client::StorageClient;
-use lakeshared_types::Lsn;
+use lakeshared_sql_client::{build_proxy_dsn, build_reader_dsn, build_writer_dsn};
 
 use crate::cluster::{self, Origin};
 use crate::config_file::publish_config;
@@ -210,7 +207,7 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
             check: false,
         } => status::print_status(&config.load_with_members()?, json).map(drop),
         AdminCommand::Status { config, json, .. } => status::check_status(&config.load()?, json),
-        AdminCommand::Flush { config, image } => flush_cluster(&config.load()?, image),
+        AdminCommand::Flush { config, image } => flush::flush_cluster(&config.load()?, image),
         AdminCommand::SetLogMembers {
             names,
             config,
@@ -225,16 +222,4 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
             )?)
         }
     }
-}
-
-fn flush_cluster(config: &ClusterConfig, image_all_stripes: bool) -> anyhow::Result<()> {
-    load_topology(config)?;
-    let mut writer = connect_to_writer(config).context("cannot connect to the writer")?;
-    let row = writer.query_one(SELECT_SNAPSHOT_LSN, &[])?;
-    // An open session would prevent dropping or copying its database.
-    drop(writer);
-    let lsn: Lsn = row.get::<_, &str>(0).parse()?;
-    StorageClient::new(config).flush_shards(lsn, image_all_stripes)?;
-    println!("{lsn}");
-    Ok(())
 }
