@@ -37,7 +37,7 @@ SCHEMA = r"""
 PAYMENT = 'INSERT INTO "Payments" (amount) VALUES (1) RETURNING id'
 # On the cluster, the copy of the loan 20000 waits for the advisory lock 1.
 LARGE_SCHEMA = r"""
-    CREATE FUNCTION wait_for_lock(id int) RETURNS bool
+    CREATE FUNCTION wait_for_lock(id int) RETURNS bool IMMUTABLE
         RETURN CASE WHEN id = 20000 THEN pg_advisory_xact_lock_shared(1) IS NOT NULL END;
     CREATE TABLE loans (id serial PRIMARY KEY CHECK (wait_for_lock(id)), balance int DEFAULT 0,
         doubled int GENERATED ALWAYS AS (balance * 2) STORED, padding text);

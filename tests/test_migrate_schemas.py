@@ -146,6 +146,91 @@ def test_chain_of_views_that_catch_errors_has_no_result_of_a_handler(cluster, st
     assert run_sql(migration.target, query) == [(7, 7, 7, 7, True)]
 
 
+def test_views_get_the_custom_settings_and_the_login_of_their_owners(cluster, stock_dsn):
+    schema = """
+        CREATE ROLE regional LOGIN; ALTER ROLE regional SET app.region = 'eu';
+        CREATE ROLE owners; CREATE ROLE service LOGIN IN ROLE owners;
+        ALTER ROLE service SET role = owners; ALTER ROLE service SET timezone = 'Asia/Tokyo';
+        CREATE FUNCTION get_region() RETURNS text RETURN current_setting('app.region', true);
+        CREATE MATERIALIZED VIEW first AS SELECT current_setting('app.region', true) AS region;
+        CREATE MATERIALIZED VIEW second AS SELECT get_region() AS region;
+        CREATE MATERIALIZED VIEW third AS SELECT get_region() AS region;
+        CREATE MATERIALIZED VIEW fourth
+            AS SELECT current_setting('app.region', true) AS region, current_setting('timezone');
+        ALTER TABLE first OWNER TO regional; ALTER TABLE second OWNER TO regional;
+        ALTER TABLE fourth OWNER TO owners"""
+    migration = Migration(cluster, stock_dsn, "view_settings", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    assert run_sql(migration.target, "SELECT * FROM first, second, third, fourth") == [
+        ("eu", "eu", None, None, "Asia/Tokyo")
+    ]
+
+
+def test_keyless_table_loses_the_row_that_the_source_deletes(cluster, stock_dsn):
+    schema = """CREATE TABLE terms (period interval, rate numeric);
+        ALTER TABLE terms REPLICA IDENTITY FULL;
+        CREATE TABLE indexed_terms (LIKE terms); CREATE INDEX ON indexed_terms (period);
+        ALTER TABLE indexed_terms REPLICA IDENTITY FULL;
+        INSERT INTO terms VALUES ('30 days', 1.0), ('1 mon', 1.0), ('30 days', 1.00);
+        INSERT INTO indexed_terms TABLE terms"""
+    migration = Migration(cluster, stock_dsn, "keyless", schema)
+    migration.run_command("start")
+    for table in ["terms", "indexed_terms"]:
+        run_sql(migration.source, f"DELETE FROM {table} item WHERE item::text ~ 'mon|1.00'")
+    migration.run_command("cut-over", "--comparison-jobs=0")
+    migration.check_equal_rows(
+        "SELECT terms::text FROM terms", "SELECT indexed_terms::text FROM indexed_terms"
+    )
+
+
+def test_constraints_that_old_rows_violate_do_not_affect_the_copy(cluster, stock_dsn):
+    schema = """CREATE TABLE limits (amount int PRIMARY KEY); INSERT INTO limits VALUES (9);
+        CREATE FUNCTION get_limit() RETURNS int STABLE RETURN (TABLE limits);
+        CREATE DOMAIN fee int CHECK (VALUE <= get_limit());
+        CREATE TABLE fees (amount fee PRIMARY KEY CHECK (amount <= get_limit()));
+        INSERT INTO fees VALUES (9); UPDATE limits SET amount = 1"""
+    migration = Migration(cluster, stock_dsn, "mutable_checks", schema)
+    migration.run_command("start")
+    run_sql(
+        migration.source,
+        "UPDATE limits SET amount = 8; INSERT INTO fees VALUES (8); UPDATE limits SET amount = 1",
+    )
+    run_sql(migration.source, "DELETE FROM fees WHERE amount = 9")
+    migration.run_command("cut-over")
+    migration.check_equal_rows("TABLE fees")
+    with pytest.raises(psycopg.errors.CheckViolation):
+        run_sql(migration.target, "INSERT INTO fees VALUES (5)")
+
+
+@pytest.mark.parametrize("job_count", [0, 2])
+def test_xml_values_that_the_copy_would_change_are_refused(cluster, stock_dsn, job_count):
+    schema = "CREATE TABLE contracts (id int PRIMARY KEY, body xml, drafts xml[])"
+    migration = Migration(cluster, stock_dsn, f"xml{job_count}", schema)
+    document = """'<?xml version="1.0" encoding="UTF-8"?>\n<loan/>'::xml"""
+    run_sql(migration.source, f"INSERT INTO contracts VALUES (1, NULL, ARRAY[{document}])")
+    with pytest.raises(RuntimeError, match=r"in table public\.contracts, an xml value loses"):
+        migration.run_command("check")
+    run_sql(migration.source, "UPDATE contracts SET drafts = ARRAY['<loan/>'::xml]")
+    migration.run_command("start")
+    run_sql(migration.source, f"UPDATE contracts SET body = {document}")
+    with pytest.raises(RuntimeError, match=r"public\.contracts differ.* an xml value loses"):
+        migration.run_command("cut-over", f"--comparison-jobs={job_count}")
+    run_sql(migration.source, "UPDATE contracts SET body = ltrim(format('%s', body), chr(10))::xml")
+    migration.run_command("cut-over", f"--comparison-jobs={job_count}")
+    migration.check_equal_rows("SELECT body::text, drafts::text[] FROM contracts")
+
+
+@pytest.mark.xfail(reason="replication sends text, which omits the grouping of a tsquery")
+def test_value_with_an_inexact_text_form_is_kept(cluster, stock_dsn):
+    schema = """CREATE TABLE searches (id int PRIMARY KEY, query tsquery);
+        INSERT INTO searches VALUES (1, 'a & (b & c)')"""
+    migration = Migration(cluster, stock_dsn, "inexact_text", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    migration.check_equal_rows("SELECT query = 'a & (b & c)' FROM searches")
+
+
 def test_triggers_policies_and_unvalidated_constraints_do_not_affect_the_copy(cluster, stock_dsn):
     schema = """
         CREATE ROLE app; CREATE DOMAIN quantity int;
@@ -235,7 +320,8 @@ def test_check_lists_what_cannot_be_replicated(cluster, stock_dsn):
         CREATE MATERIALIZED VIEW base AS SELECT 1; CREATE MATERIALIZED VIEW derived AS TABLE base;
         REFRESH MATERIALIZED VIEW base WITH NO DATA;
         CREATE DOMAIN file text CHECK (pg_read_file(VALUE) <> '');
-        ALTER DOMAIN file OWNER TO designer"""
+        ALTER DOMAIN file OWNER TO designer; CREATE TYPE color AS ENUM ();
+        CREATE TABLE paints (shade color) PARTITION BY HASH (shade)"""
     with pytest.raises(RuntimeError) as error:
         Migration(cluster, stock_dsn, "obstacles", schema).run_command("check")
     message = str(error.value)
@@ -246,6 +332,7 @@ def test_check_lists_what_cannot_be_replicated(cluster, stock_dsn):
         "domain public.file calls pg_read_file",
         "table public.items cannot execute public.is_name",
         "view public.base is not populated",
+        "table public.paints is partitioned by the hash of an enum",
     ]:
         assert expected_text in message
     assert "is_name(text) uses" not in message

@@ -1,5 +1,6 @@
 //! The reasons for which a migration cannot start.
 
+use crate::tables::XML_HINT;
 use crate::{Migration, Phase};
 
 const SELECT_LOCALE: &str = "
@@ -43,6 +44,9 @@ impl Migration {
             self.source
                 .query_strings(include_str!("function_problems.sql"))?,
         );
+        if problems.is_empty() {
+            problems.extend(self.list_xml_problems()?);
+        }
         problems.extend(self.list_writer_problems()?);
         let available_names = self
             .cluster
@@ -75,6 +79,25 @@ impl Migration {
             problems.push(format!(
                 "the cluster's database {name:?} has the encoding and locales {target_locale:?}, but the source has {source_locale:?}; create it again with those"
             ));
+        }
+        Ok(problems)
+    }
+
+    /// The source's role must be a superuser. The cut-over also compares the tables that this omits.
+    fn list_xml_problems(&self) -> anyhow::Result<Vec<String>> {
+        let mut tables = self.source.list_tables()?;
+        tables.retain(|table| table.has_xml_column() && !table.has_planned_user_code);
+        let mut problems = Vec::new();
+        for table in tables {
+            let has_changed_row: bool = self.source.query_value(&format!(
+                "EXISTS (SELECT FROM ONLY {} WHERE {} <> ROW({})::text)",
+                table.quote_name(),
+                table.build_row_text(),
+                table.quote_columns(true)
+            ))?;
+            if has_changed_row {
+                problems.push(format!("in table {}, {XML_HINT}", table.display_name));
+            }
         }
         Ok(problems)
     }

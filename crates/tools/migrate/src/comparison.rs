@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::server::{Server, quote_literal};
-use crate::tables::{Table, quote_qualified_name};
+use crate::tables::{Table, XML_HINT, quote_qualified_name};
 use crate::{Migration, WriteBarrier};
 
 /// A dump fills the holes of a sparse object with zeros, so they count only for its length.
@@ -52,8 +52,8 @@ impl Server {
 fn build_checksum_script(table: &Table) -> String {
     format!(
         "SET TimeZone = UTC; SELECT json_build_object('row_count', count(*),
-            'hash', coalesce(sum(hashtextextended(ROW({})::text COLLATE \"C\", 0)), 0)::text) FROM ONLY {}",
-        table.quote_columns(true),
+            'hash', coalesce(sum(hashtextextended({} COLLATE \"C\", 0)), 0)::text) FROM ONLY {}",
+        table.build_row_text(),
         table.quote_name()
     )
 }
@@ -177,10 +177,14 @@ impl Migration {
         {
             ensure!(
                 *expected == actual,
-                "the rows of table {} differ: the source has {}, and the cluster has {} with another checksum",
+                "the rows of table {} differ: the source has {}, and the cluster has {} with another checksum{}",
                 table.display_name,
                 expected.row_count,
-                actual.row_count
+                actual.row_count,
+                match table.has_xml_column() {
+                    true => format!("; {XML_HINT}"),
+                    false => String::new(),
+                }
             );
         }
         Ok(expected_checksums)

@@ -21,7 +21,7 @@ const LOCK_TIMEOUT_OPTION: &str = "--lock_timeout=60s";
 const SELECT_START_TIME: &str = "SELECT extract(epoch FROM backend_start)::text FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
 
 pub struct CutOverOptions<'a> {
-    /// The number of tables that are compared at once. 0 compares a replicated table only if it is new or rewritten.
+    /// The number of tables that are compared at once. 0 compares a replicated table only if it is new or rewritten, or has `xml` values.
     pub comparison_job_count: usize,
     pub ignores_schema_changes: bool,
     /// It receives the large objects.
@@ -206,7 +206,9 @@ impl<'a> CutOver<'a> {
             .filter(|_| job_count == 0)
         {
             let mut tables = migration.list_logged_tables()?;
-            tables.retain(|table| file_nodes.get(&table.oid) != Some(&table.file_node));
+            tables.retain(|table| {
+                table.has_xml_column() || file_nodes.get(&table.oid) != Some(&table.file_node)
+            });
             migration.compare_tables(&barrier, &tables, 1)?;
         }
         let schema_hash = hash_schema(&migration.dump_schema()?);

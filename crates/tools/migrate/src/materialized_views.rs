@@ -18,6 +18,8 @@ struct View {
     name: String,
     is_populated: bool,
     setting_statements: String,
+    /// Of settings with a dot in their names. No statement removes such a setting from a session.
+    custom_setting_statements: String,
     /// Also through another view or a row policy. Built-in functions that run a query count too.
     calls_user_function: bool,
 }
@@ -28,6 +30,10 @@ impl View {
             "{}\n\\set ON_ERROR_STOP {stops_on_error}\nREFRESH MATERIALIZED VIEW {};\n\\set ON_ERROR_STOP true\n",
             self.setting_statements, self.name
         )
+    }
+
+    fn can_share_session(&self, other: &View) -> bool {
+        self.custom_setting_statements == other.custom_setting_statements
     }
 
     /// Returns whether the refresh has changed the rows.
@@ -43,18 +49,26 @@ impl View {
     }
 }
 
-/// Refreshes `views` in passes, until none has rows from an outdated input.
+/// Refreshes `views`, which is not empty, in passes, until none has rows from an outdated input.
 ///
 /// A view that is outdated after a pass ends a chain of other views, with one changed view for each
-/// pass. That bounds the passes also if a view changes at every refresh. They share one transaction,
-/// so that `now()` changes no view twice.
+/// pass. That bounds the passes also if a view changes at every refresh. Refreshes that share
+/// a session also share a transaction, so that `now()` changes no view twice.
 fn refresh_until_stable(target: &Server, views: &[&View]) -> anyhow::Result<()> {
-    let mut session = Session::open(target)?;
-    session.run_script("BEGIN")?;
+    let begin_session = |view: &View| {
+        let mut session = Session::open(target)?;
+        session.run_script(&format!("{}BEGIN", view.custom_setting_statements))?;
+        anyhow::Ok(session)
+    };
+    let (mut session, mut session_view) = (begin_session(views[0])?, views[0]);
     let mut changed_names = BTreeSet::new();
     for pass_count in 1..=views.len() {
         let mut has_changed = false;
         for view in views {
+            if !view.can_share_session(session_view) {
+                session.run_script("COMMIT")?;
+                (session, session_view) = (begin_session(view)?, view);
+            }
             if view.refresh_and_compare(&mut session)? {
                 has_changed = true;
                 changed_names.insert(&view.name);
@@ -88,10 +102,15 @@ impl Attempt {
         let mut refreshed_views = Vec::new();
         let mut stops_on_error = false;
         while !views.is_empty() {
-            let scripts = views
-                .iter()
-                .map(|view| view.build_refresh_script(stops_on_error));
-            target.run_script(&String::from_iter(scripts))?;
+            for group in views.chunk_by(View::can_share_session) {
+                let mut script = group[0].custom_setting_statements.clone();
+                script.extend(
+                    group
+                        .iter()
+                        .map(|view| view.build_refresh_script(stops_on_error)),
+                );
+                target.run_script(&script)?;
+            }
             let populated_names = (target.with_options(QUOTING_OPTION)).query_strings(
                 "SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated",
             )?;

@@ -30,6 +30,11 @@ FROM pg_index JOIN pg_class ON oid = indrelid
 WHERE relkind = 'r' AND pg_relation_is_publishable(oid) AND attgenerated <> '' AND indimmediate
     AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
 UNION ALL
+SELECT DISTINCT format('table %s is partitioned by the hash of an enum, which differs on each server;'
+    ' partition it by a list, or by another column', partrelid::regclass)
+FROM pg_partitioned_table JOIN pg_opclass ON pg_opclass.oid = ANY (partclass)
+WHERE partstrat = 'h' AND opcintype = 'anyenum'::regtype
+UNION ALL
 SELECT format('the event trigger %I would fire for the migration''s own commands; run ALTER EVENT TRIGGER %1$I ENABLE', evtname)
 FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') AND current_setting('event_triggers', true) IS NULL
 UNION ALL

@@ -35,13 +35,23 @@ SELECT oid::regclass AS name, relispopulated AS is_populated, (
         'DECLARE original_path text := current_setting(''search_path'');
         BEGIN PERFORM set_config(''search_path'', %L, true); PERFORM pg_catalog.set_config(%L, %L, false);
         PERFORM pg_catalog.set_config(''search_path'', original_path, true); %s END',
-        replace(coalesce((SELECT value FROM role_settings WHERE name = 'search_path' AND setrole IN (0, relowner)
+        replace(coalesce((SELECT value FROM role_settings WHERE name = 'search_path' AND setrole IN (0, login_role)
             ORDER BY setrole DESC, setdatabase DESC LIMIT 1), '"$user", public'), '"$user"', relowner::regrole::text),
         name,
-        coalesce((SELECT value FROM role_settings WHERE name = server_settings.name AND setrole IN (0, relowner)
+        coalesce((SELECT value FROM role_settings WHERE name = server_settings.name AND setrole IN (0, login_role)
             ORDER BY setrole DESC, setdatabase DESC LIMIT 1), value),
         CASE WHEN starts_with(name, 'lc_') OR name = 'default_text_search_config'
             THEN 'EXCEPTION WHEN invalid_parameter_value THEN NULL;' END)), '')
     FROM server_settings
-) AS setting_statements, oid IN (SELECT oid FROM function_callers) AS calls_user_function
-FROM pg_class WHERE relkind = 'm' ORDER BY oid
+) AS setting_statements, (
+    SELECT coalesce(string_agg(format('DO %L;', format(
+        'BEGIN PERFORM set_config(%L, %L, false); EXCEPTION WHEN invalid_parameter_value OR invalid_name THEN NULL; END',
+        name, value)), '' ORDER BY setrole, setdatabase, name), '')
+    FROM role_settings WHERE setrole IN (0, login_role) AND name LIKE '%.%' AND name NOT LIKE 'lakeshared%'
+) AS custom_setting_statements, oid IN (SELECT oid FROM function_callers) AS calls_user_function
+-- An owner that cannot log in has the settings of the oldest role that switches to it at its login.
+FROM pg_class, LATERAL (
+    SELECT coalesce(min(setrole), relowner) FROM role_settings JOIN pg_roles ON rolname = value
+    WHERE name = 'role' AND setrole <> 0 AND pg_roles.oid = relowner AND NOT rolcanlogin
+) logins (login_role)
+WHERE relkind = 'm' ORDER BY oid
