@@ -14,7 +14,7 @@ UPDATE customers SET name = 'masked' WHERE name = 'personal';
 BEGIN; CREATE TEMP TABLE scratch (); ROLLBACK;
 CREATE TEMP TABLE scratch ();
 DELETE FROM notes;
-DO $$BEGIN DROP TABLE missing; EXCEPTION WHEN undefined_table THEN RAISE NOTICE 'a: error: b'; END$$;
+DO $$BEGIN DROP TABLE missing; EXCEPTION WHEN OTHERS THEN RAISE NOTICE 'a: error: b'; END$$;
 """
 
 
