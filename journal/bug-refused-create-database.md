@@ -9,6 +9,9 @@ its tablespace could not be dropped.
 
 **Fix.** The command calls `check_commit` while its cleanup callback is still registered.
 
+A tester's sibling: in an outage of all storage nodes, that callback itself failed, because it read `pg_tablespace`. Patch 0223 lists the directory `pg_tblspc` instead.
+
 **Cost.** None.
 
-**Test.** `test_database_whose_commit_is_refused_is_dropped` in `tests/test_crashed_transactions.py`.
+**Test.** `test_database_whose_commit_is_refused_is_dropped` in `tests/test_crashed_transactions.py`, and
+`test_database_copy_that_fails_in_a_storage_outage_is_removed` in `tests/test_resource_limits.py`.

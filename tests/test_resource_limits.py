@@ -46,7 +46,6 @@ def test_lookup_of_a_hot_row_in_the_past_takes_few_round_trips(start_cluster):
     assert int(end_count) - int(start_count) < 20
 
 
-@pytest.mark.xfail(reason="the cleanup needs a page that storage does not serve", strict=False)
 def test_database_copy_that_fails_in_a_storage_outage_is_removed(start_cluster):
     cluster = start_cluster(
         "--scan-nodes=1",
