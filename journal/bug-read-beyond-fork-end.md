@@ -12,4 +12,5 @@ fork's size only at its newest LSN, so the index got a live page that `VACUUM` n
 
 **Cost.** One lookup in the size cache for each read of an empty page.
 
-**Test.** `test_read_beyond_the_end_of_an_index_cannot_commit_a_page_there` in `tests/test_pages.py`.
+**Test.** `test_read_beyond_the_end_of_an_index_cannot_commit_a_page_there` in `tests/test_pages.py`. Since patch 0030 corrected the cache, that test no longer
+reaches the check. `test_read_beyond_the_end_of_a_table_fails_instead_of_returning_zeros` does, with an index that `VACUUM` has skipped.

@@ -472,6 +472,45 @@ def test_read_beyond_the_end_of_an_index_cannot_commit_a_page_there(connection):
     assert fetch_value(connection, "SELECT count(*) FROM names WHERE name ^@ 'a'") == 0
 
 
+def test_read_beyond_the_end_of_a_table_fails_instead_of_returning_zeros(cluster, connection):
+    """An index that VACUUM skips keeps its entries for the truncated blocks."""
+    connection.execute("CREATE TABLE shrunk (id int) WITH (autovacuum_enabled = off)")
+    connection.execute("INSERT INTO shrunk SELECT generate_series(1, 1000)")
+    connection.execute("CREATE INDEX shrunk_index ON shrunk (id)")
+    # Without a ready index, VACUUM would clear relhasindex.
+    connection.execute("CREATE INDEX ON shrunk ((-id))")
+    set_ready = "UPDATE pg_index SET indisready = %s WHERE indexrelid = 'shrunk_index'::regclass"
+    connection.execute(set_ready, [False])
+    connection.execute("DELETE FROM shrunk WHERE id > 1")
+
+    def is_truncated():
+        connection.execute("VACUUM (INDEX_CLEANUP on) shrunk")
+        return fetch_value(connection, "SELECT pg_relation_size('shrunk')") == 8192
+
+    wait_until(is_truncated, "VACUUM has truncated the table")
+    connection.execute(set_ready, [True])
+    connection.execute("SET enable_seqscan = off; SET enable_bitmapscan = off")
+    storage_pids = [node.pid for node in cluster.list_nodes("storage")]
+
+    def is_refused_by_writer():
+        """Storage refuses the read itself unless it has applied later WAL meanwhile."""
+        with cluster.connect() as observer, ThreadPoolExecutor(1) as pool:
+            write_wal = "SELECT pg_logical_emit_message(false, 'test', '', true)"
+            observer.execute(write_wal)
+            wait_for_wait_event(observer, backend_pid, "ClientRead")
+            with pause_processes(storage_pids):
+                read = pool.submit(connection.execute, "SELECT ctid FROM shrunk WHERE id = 1000")
+                wait_for_wait_event(observer, backend_pid, "DataFileRead")
+                observer.execute(write_wal)
+            with pytest.raises(psycopg.errors.IoError, match="could not read block 4") as error:
+                read.result()
+        return "it has 1 blocks" in str(error.value)
+
+    backend_pid = connection.info.backend_pid
+    wait_until(is_refused_by_writer, "the writer's own check refuses the read")
+    connection.execute("DROP TABLE shrunk")
+
+
 def test_session_survives_a_cancelled_catalog_rewrite(start_cluster):
     cluster = start_cluster("--set=autovacuum=off", "--store-latency-ms=0..2")
     with cluster.connect() as connection:
