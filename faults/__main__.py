@@ -5,9 +5,9 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from faults.extended_nemesis import EXTENDED_SCENARIOS, PIN_LIFETIME_SCENARIO
+from faults.extended_nemesis import EXTENDED_SCENARIOS, PIN_LIFETIME_SCENARIO, STOP_SCENARIO
 from faults.history import load_history
-from faults.nemesis import ALL_SCENARIO_COUNTS, REPAIR_SCENARIO
+from faults.nemesis import ALL_SCENARIO_COUNTS, BLOCKED_WRITER_SCENARIO, REPAIR_SCENARIO
 from faults.report import Report
 from faults.run import RunOptions, record_history
 
@@ -22,7 +22,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--scenarios",
         nargs="+",
-        choices=[*ALL_SCENARIO_COUNTS, *EXTENDED_SCENARIOS, PIN_LIFETIME_SCENARIO],
+        choices=[
+            *ALL_SCENARIO_COUNTS,
+            *EXTENDED_SCENARIOS,
+            PIN_LIFETIME_SCENARIO,
+            BLOCKED_WRITER_SCENARIO,
+            STOP_SCENARIO,
+        ],
     )
     parser.add_argument(
         "--repair",

@@ -70,14 +70,23 @@ class Node:
         self.host = Host(name, index)
         self.disk = Disk(cluster.directory / "nodes" / name)
         self.process: subprocess.Popen[bytes] | None = None
+        self.log_collector: subprocess.Popen[bytes] | None = None
+
+    def start_log_collector(self) -> None:
+        """Later processes of the node write to a pipe, which `cat` copies to the log file."""
+        with self.log_path.open("ab") as log_file:
+            self.log_collector = subprocess.Popen(
+                ["cat"], stdin=subprocess.PIPE, stdout=log_file, start_new_session=True
+            )
 
     def start(self) -> None:
         command = ["nsenter", f"--net={self.host.namespace_path}", self.program]
         command += ["node", self.name, f"--config={self.config_path}"]
         command += [f"--data-dir={self.disk.directory}"]
         with self.log_path.open("ab") as log_file:
+            output = self.log_collector.stdin if self.log_collector else log_file
             self.process = subprocess.Popen(
-                command, stdout=log_file, stderr=log_file, start_new_session=True
+                command, stdout=output, stderr=output, start_new_session=True
             )
 
     def send_signal(self, signal_number: int, pids: list[int]) -> None:
@@ -130,6 +139,7 @@ class IsolatedCluster:
         repairs_itself: bool,
         extra_options: list[str],
         extra_node_count: int = 0,
+        has_log_collectors: bool = False,
     ) -> None:
         """The extra nodes are spares. A quarter are storage nodes, and the rest scan nodes."""
         self.local = Cluster(directory)
@@ -174,6 +184,8 @@ class IsolatedCluster:
         self.spare_nodes = [self.nodes[name] for name in spare_roles]
         self.limit_table_memory(config_text)
         for node in self.nodes.values():
+            if has_log_collectors and node.role == "writer":
+                node.start_log_collector()
             node.start()
 
     def limit_table_memory(self, config_text: str) -> None:

@@ -23,6 +23,8 @@ EXTENDED_SCENARIOS = [SWITCHOVER_SCENARIO, "fail_proxy", "delete_reader_pin"]
 # It takes over ten minutes, and so runs only if `--scenarios` names it.
 PIN_LIFETIME_SCENARIO = "outlast_reader_pin"
 PIN_LIFETIME = 600
+# It too runs only if `--scenarios` names it.
+STOP_SCENARIO = "stop_writer_in_store_outage"
 ROLLED_BACK_NODE_COUNT = 3
 UPGRADE = "finalized upgrade"
 
@@ -79,6 +81,14 @@ class ExtendedNemesis(Nemesis):
         with self.inject_fault("terminate", active_writer):
             self.wait_for_event(standby_writer.name, time.monotonic())
             self.wait_for_event("unlogged", time.monotonic())
+
+    def stop_writer_in_store_outage(self) -> None:
+        """The writer has to stop once the object store accepts its unlogged table."""
+        with (
+            self.inject_fault("blocked_uploads", self.cluster.nodes["store"]),
+            self.inject_fault("terminate", self.get_writers()[0]),
+        ):
+            self.sleep_between(0, 2)
 
     def fail_proxy(self) -> None:
         [proxy] = self.cluster.list_nodes("proxy")

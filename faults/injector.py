@@ -1,16 +1,18 @@
 """The kinds of faults. Each is a context that injects the fault on entry and ends it on exit."""
 
+import os
 import random
 import signal
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from faults.cluster import IsolatedCluster, Node
 from faults.history import Fault, Incident, Recorder
-from faults.machines import set_links_dropped
+from faults.machines import run_command, set_links_dropped
 
 PARTITION_KINDS = ("partition", "partition_inbound", "partition_outbound", "partition_partial")
 COMMON_KINDS = ("kill", "terminate", "pause", "power_loss", "full_disk", *PARTITION_KINDS)
@@ -23,6 +25,8 @@ KINDS_BY_ROLE = {
     **dict.fromkeys(("log", "storage", "scan"), (*COMMON_KINDS, *DISK_LOSS_KINDS)),
 }
 FLIPPED_BITS_PER_FILE = 4
+# Other faults go on once a writer has postponed its stop for this many seconds.
+POSTPONED_STOP_SECONDS = 15
 
 
 def flip_bits(path: Path, generator: random.Random) -> None:
@@ -39,7 +43,17 @@ def flip_bits(path: Path, generator: random.Random) -> None:
 
 
 class Injector:
-    def __init__(self, cluster: IsolatedCluster, recorder: Recorder, seed: int) -> None:
+    def __init__(
+        self,
+        cluster: IsolatedCluster,
+        recorder: Recorder,
+        seed: int,
+        has_unlogged_tables: bool = False,
+    ) -> None:
+        self.has_unlogged_tables = has_unlogged_tables
+        self.active_fault_count = 0
+        # Each stack restarts its writer once the process has exited.
+        self.postponed_stops: dict[subprocess.Popen[bytes], ExitStack] = {}
         self.cluster = cluster
         self.recorder = recorder
         self.random = random.Random(f"{seed} injector")
@@ -52,6 +66,8 @@ class Injector:
         match kind:
             case "kill" | "power_loss" | "empty_disk" | "initial_disk":
                 return self.crash_nodes(kind, *nodes)
+            case "terminate" if self.can_postpone_stop(node):
+                return self.terminate_writer_during_faults(node)
             case "terminate":
                 return self.terminate_node(node)
             case "partial_pause":
@@ -62,6 +78,10 @@ class Injector:
                 return self.roll_back_disk(node)
             case "full_disk":
                 return self.fill_disk(node)
+            case "hung_disk":
+                return self.freeze_disk(node)
+            case "blocked_logger":
+                return self.block_logger(node)
             case "corrupt_files":
                 return self.corrupt_files(node)
             case "failing_uploads":
@@ -83,14 +103,19 @@ class Injector:
         fault = Fault(kind, names, time.monotonic(), scenario=self.scenario)
         fault.stopped_nodes = names if are_stopped else []
         print_event(f"start {kind} {names}")
+        self.active_fault_count += 1
         try:
             yield fault
         finally:
+            self.active_fault_count -= 1
             fault.ended_at = time.monotonic()
             self.recorder.append(fault)
             print_event(f"end {kind} {names}")
 
     def restart_exited_nodes(self) -> None:
+        for process in list(self.postponed_stops):
+            if process.poll() is not None:
+                self.postponed_stops.pop(process).close()
         for node in self.cluster.nodes.values():
             if node.get_exit_code() is not None:
                 self.kill_node(node)
@@ -134,6 +159,53 @@ class Injector:
         with self.record_fault("terminate", node, are_stopped=True):
             yield
         node.start()
+
+    def can_postpone_stop(self, node: Node) -> bool:
+        return node.role == "writer" and self.has_unlogged_tables and self.active_fault_count > 0
+
+    @contextmanager
+    def terminate_writer_during_faults(self, node: Node) -> Iterator[None]:
+        """The stop can wait for the object store or the log, and so outlast this context."""
+        self.check_exit_code(node)
+        process, node.process = node.process, None
+        assert process is not None
+        stack = ExitStack()
+        stack.callback(node.start)
+        stack.enter_context(self.record_fault("terminate", node, are_stopped=True))
+        stack.callback(node.kill)
+        process.terminate()
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(POSTPONED_STOP_SECONDS)
+        yield
+        if process.poll() is None:
+            self.postponed_stops[process] = stack
+        else:
+            stack.close()
+
+    @contextmanager
+    def freeze_disk(self, node: Node) -> Iterator[None]:
+        """Each write blocks, and not even SIGKILL ends its process."""
+        run_command("fsfreeze", "--freeze", node.disk.directory)
+        try:
+            with self.record_fault("hung_disk", node):
+                yield
+        finally:
+            run_command("fsfreeze", "--unfreeze", node.disk.directory)
+
+    @contextmanager
+    def block_logger(self, node: Node) -> Iterator[None]:
+        """Pauses the node's log collector, and fills its pipe."""
+        assert node.log_collector is not None
+        node.log_collector.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, node.log_collector.pid, os.WSTOPPED)
+        pipe = os.open(f"/proc/{node.log_collector.pid}/fd/0", os.O_WRONLY | os.O_NONBLOCK)
+        with suppress(BlockingIOError):
+            while True:
+                os.write(pipe, b"\n")
+        os.close(pipe)
+        with self.record_fault("blocked_logger", node):
+            yield
+        node.log_collector.send_signal(signal.SIGCONT)
 
     @contextmanager
     def pause_some_processes(self, node: Node) -> Iterator[None]:

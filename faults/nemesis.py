@@ -37,6 +37,8 @@ AVAILABILITY_SCENARIOS = ["lose_redundant_nodes", "split_log_nodes", "prolong_lo
 LINK_SCENARIO = "cut_links_to_role"
 # It runs alone. The other scenarios choose the members themselves, so repair is off for them.
 REPAIR_SCENARIO = "lose_machines"
+# It runs only if `--scenarios` names it, and gives each writer a log collector.
+BLOCKED_WRITER_SCENARIO = "block_writer"
 ALL_SCENARIO_COUNTS = SCENARIO_COUNTS | dict.fromkeys([*AVAILABILITY_SCENARIOS, LINK_SCENARIO], 1)
 # A node of the first role loses its links to all nodes of the second. Another node can do its work.
 CUT_ROLES = [
@@ -86,6 +88,8 @@ class Nemesis:
         print_event(f"scenario {name}")
         self.injector.scenario = name
         getattr(self, name)()
+        if self.injector.postponed_stops:
+            self.wait_until(lambda: not self.injector.postponed_stops, "the writer has stopped")
         self.wait_for_recovery()
         for kind in list_scan_activities(self.cluster):
             self.injector.recorder.append(Activity(kind))
@@ -227,6 +231,22 @@ class Nemesis:
         with self.inject_fault(next(self.writer_kinds), active_writer):
             self.wait_for_event(standby_writer.name, time.monotonic())
             self.sleep_between(1, 3)
+
+    def block_writer(self) -> None:
+        """A blocked logger must not stop the service, and a hung disk must not keep the lease."""
+        self.wait_for_redundancy()
+        active_writer, standby_writer = self.get_writers()
+        with ExitStack() as stack:
+            if self.random.random() < 0.7:
+                stack.enter_context(self.inject_fault("blocked_logger", active_writer))
+                self.sleep_between(3, 6)
+                self.wait_for_recovery(is_during_faults=True)
+            stack.enter_context(self.inject_fault("hung_disk", active_writer))
+            if self.random.random() < 0.3:
+                # The stop cannot finish on this disk, and must not keep the lease either.
+                stack.enter_context(self.injector.terminate_writer_during_faults(active_writer))
+            self.wait_for_event(standby_writer.name, time.monotonic())
+            self.wait_for_recovery(is_during_faults=True)
 
     def lose_log_majority(self) -> None:
         """Writes have to be refused, and to resume when the last of the lost log nodes returns."""

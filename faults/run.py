@@ -21,7 +21,7 @@ from faults.history import Activity, History, Incident, Recorder, load_history
 from faults.injector import Injector, print_event
 from faults.machines import ISOLATION_COMMAND, prepare_namespaces, run_command
 from faults.manifests import record_publications
-from faults.nemesis import REPAIR_SCENARIO, SCENARIO_COUNTS
+from faults.nemesis import BLOCKED_WRITER_SCENARIO, REPAIR_SCENARIO, SCENARIO_COUNTS
 from faults.rules import check_history
 from faults.workload import has_large_buffers, run_workload
 from harness.cluster import REPOSITORY_ROOT
@@ -119,8 +119,10 @@ def main(options: RunOptions, output_directory: Path) -> None:
             *(EXTENDED_OPTIONS if options.is_extended else []),
         ],
         extra_node_count=options.extra_node_count,
+        has_log_collectors=BLOCKED_WRITER_SCENARIO in options.scenarios,
     )
-    run_faults(options, Injector(cluster, recorder, options.seed), history_directory)
+    injector = Injector(cluster, recorder, options.seed, has_unlogged_tables=options.is_extended)
+    run_faults(options, injector, history_directory)
     for node in cluster.nodes.values():
         node.pause()
         for message in node.find_crash_messages():
