@@ -15,9 +15,13 @@ another writer could get its vote, and for each term's first MiB. A write above 
 Relying on the free space in the writer's last acknowledgements failed in 4 of 5 runs of the test, because a disk can fill between two of them.
 Trimming up to the manifests' LSN without a writer was rejected: a node can hold uncommitted entries of an old term below that LSN, and could then not truncate them.
 
-**Not fixed.** `pg_switch_wal()`, pruning by queries and one large record can still make a node refuse entries. Recovery then needs a restart of the writer, which empties unlogged tables.
+Three sources of WAL still passed the limit. `pg_switch_wal()` and `pg_create_restore_point()` now wait like any write. At the limit for free space a query prunes no page,
+and the old row of `REPLICA IDENTITY FULL`, which can have 1 GB, is refused before it is logged. It cannot wait, because its page is locked.
+
+**Not fixed.** A node must still refuse entries if another program fills its disk between two acknowledgements, or if large records that each fit, or a commit record with millions of
+subtransactions, exceed the reserve. Unless space is freed, recovery then needs a restart of the writer, which [keeps unlogged tables](bug-unlogged-rows-lost-at-stop.md).
 Below 20 MiB, other files on the disk must be deleted first. Each election can take a segment of the reserved space, so it allows about three.
 
 **Cost.** `VACUUM` fails with `53000` while writes are refused, whatever the table's size.
 
-**Test.** `test_vacuum_writes_nothing_beyond_the_limit` and `test_full_log_disks_keep_the_writer_and_allow_an_election`.
+**Test.** `test_vacuum_writes_nothing_beyond_the_limit` and `tests/test_log_disks.py`. Its test of an election used `pg_switch_wal()` to pass the limit, and now fills the disks while the log nodes are paused.

@@ -12,7 +12,7 @@ go through a bounded queue and a thread, for which no caller waits longer than 1
 unless the postmaster has started or reaped a process meanwhile. Without that exception, a tester deposed a healthy writer with a queue of 300 connecting clients.
 At first every role had that thread, which put log nodes above the limit of `test_many_shards_share_threads_and_stay_exact_across_restarts`.
 
-**Not fixed.** If only standard error is blocked, backends that log wait for it, and the writer keeps its lease.
+[Backends that log](bug-blocked-standard-error.md) were a sibling.
 
 **Cost.** One short-lived backend every 2 s. Messages are dropped while standard error is blocked. A paused backend can still delay a clean stop until its deadline.
 

@@ -11,6 +11,6 @@ read of the registry after the upload had another 30 s.
 **Fix.** `RetryPolicy.deadline` cancels an operation, and the stop uses it for all of its requests. A PUT that arrives later
 is harmless, because saved files are valid only while the log ends at their LSN.
 
-**Cost.** An upload that would have finished shortly after the timeout is abandoned, which empties unlogged tables.
+**Cost.** An upload that would have finished shortly after the timeout is abandoned, and [must be repeated](bug-unlogged-rows-lost-at-stop.md).
 
 **Test.** `test_stalled_upload_ends_at_the_shutdown_timeout` in `tests/test_clean_stop.py`.

@@ -1,6 +1,7 @@
 """A blocked postmaster, disk or logger does not keep a writer's lease."""
 
 import os
+import re
 import select
 import signal
 import subprocess
@@ -66,22 +67,34 @@ def test_stop_that_waits_for_a_blocked_postmaster_loses_the_lease(start_cluster)
 
 
 @contextmanager
-def block_standard_error(cluster):
-    """Runs writer1 with a full pipe as its standard error, and writer2 as a standby."""
+def run_writer(cluster, standard_error):
+    """Runs writer1 with `standard_error`, and writer2 as a standby."""
     cluster.kill_nodes("writer1", "writer2")
     directory = cluster.get_node("writer1").data_directory
     command = [get_program("lakeshared"), "node", "writer1", f"--config={cluster.config_path}"]
+    with subprocess.Popen([*command, f"--data-dir={directory}"], stderr=standard_error) as writer:
+        try:
+            start_standby(cluster)
+            yield writer
+        finally:
+            writer.kill()
+
+
+@contextmanager
+def run_writer_with_collector(cluster):
     with ExitStack() as stack:
         log_file = stack.enter_context((cluster.directory / "logs" / "writer1.log").open("ab"))
         collector = stack.enter_context(
             subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=log_file)
         )
         stack.callback(collector.kill)
-        writer = stack.enter_context(
-            subprocess.Popen([*command, f"--data-dir={directory}"], stderr=collector.stdin)
-        )
-        stack.callback(writer.kill)
-        start_standby(cluster)
+        yield stack.enter_context(run_writer(cluster, collector.stdin)), collector
+
+
+@contextmanager
+def block_standard_error(cluster):
+    """Runs writer1 with a full pipe as its standard error, and writer2 as a standby."""
+    with run_writer_with_collector(cluster) as (writer, collector), ExitStack() as stack:
         stack.enter_context(pause_processes([collector.pid]))
         pipe = os.open(f"/proc/{writer.pid}/fd/2", os.O_WRONLY | os.O_NONBLOCK)
         stack.callback(os.close, pipe)
@@ -100,12 +113,46 @@ def test_writer_with_blocked_standard_error_resigns(start_cluster):
         wait_for_standby_commit(cluster)
 
 
-@pytest.mark.xfail(reason="backends write to standard error themselves", strict=False)
 def test_blocked_standard_error_does_not_block_a_session_for_good(start_cluster):
     cluster = start_cluster(*OPTIONS)
     with block_standard_error(cluster), closing(cluster.connect()) as session:
         session.pgconn.send_query(b"SELECT 1 / 0")
         assert select.select([session.pgconn.socket], [], [], 15)[0]
+        # These messages exceed the node's queue and every pipe.
+        cluster.query("""DO $$ BEGIN FOR number IN 1..20000 LOOP
+            RAISE LOG '%', repeat('x', 2000);
+        END LOOP; END $$""")
+
+
+def test_pipe_gets_all_messages_of_the_server(start_cluster):
+    cluster = start_cluster(*OPTIONS)
+    with run_writer_with_collector(cluster) as (writer, collector):
+        cluster.query("""DO $$ BEGIN FOR number IN 1..1000 LOOP
+            RAISE LOG 'message % ends', number;
+        END LOOP; END $$""")
+        writer.terminate()
+        writer.wait(timeout=120)
+        collector.stdin.close()
+        collector.wait(timeout=120)
+    text = cluster.read_log("writer1")
+    assert re.findall(r"LOG:  message (\d+) ends\n", text) == [str(n) for n in range(1, 1001)]
+    assert text.rindex("database system is shut down") < text.rindex("stopped")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+def test_standby_replaces_a_writer_whose_log_file_is_on_a_hung_disk(start_cluster):
+    cluster = start_cluster(*OPTIONS)
+    image_path, directory = cluster.directory / "log.ext4", cluster.directory / "log-disk"
+    directory.mkdir()
+    with ExitStack() as stack:
+        subprocess.run(["mkfs.ext4", "-q", image_path, "16M"], check=True)
+        subprocess.run(["mount", "-o", "loop", image_path, directory], check=True)
+        stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+        log_file = stack.enter_context((directory / "writer1.log").open("ab"))
+        stack.enter_context(run_writer(cluster, log_file))
+        subprocess.run(["fsfreeze", "--freeze", directory], check=True)
+        stack.callback(subprocess.run, ["fsfreeze", "--unfreeze", directory], check=True)
+        wait_for_standby_commit(cluster)
 
 
 def test_writer_that_answers_new_connections_slowly_keeps_its_term(start_cluster):

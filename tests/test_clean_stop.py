@@ -7,6 +7,7 @@ import tempfile
 import threading
 import time
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -415,7 +416,6 @@ def test_database_with_an_invalid_unlogged_index_is_copied_after_a_restart(start
             connection.execute("INSERT INTO staging VALUES (1), (1)")
 
 
-@pytest.mark.xfail(reason="a restarted writer does not know the location", strict=False)
 def test_tablespace_location_is_reused_after_a_restart(start_cluster):
     cluster = start_cluster(FAST_STORE)
     with tempfile.TemporaryDirectory() as location:
@@ -423,6 +423,13 @@ def test_tablespace_location_is_reused_after_a_restart(start_cluster):
             os.chown(location, os.stat(f"/proc/{connection.info.backend_pid}").st_uid, -1)
         create_sql = f"CREATE TABLESPACE archive LOCATION '{location}'"
         cluster.query(create_sql)
+        cluster.query("CREATE UNLOGGED TABLE archived TABLESPACE archive AS SELECT 1")
         crash_writers(cluster)
+        with pytest.raises(psycopg.errors.ObjectInUse):
+            cluster.query(f"CREATE TABLESPACE other LOCATION '{location}'")
+        cluster.query("DROP TABLE archived")
         cluster.query("DROP TABLESPACE archive")
+        with pytest.raises(psycopg.errors.ObjectInUse):
+            start_cluster(FAST_STORE).query(create_sql)
         cluster.query(create_sql)
+        assert not list_paths(Path(location), "*/*")

@@ -16,11 +16,15 @@ from harness.writer import (
     pause_processes,
     query_when_available,
     wait_for_lease_expiry,
+    wait_for_wait_event,
 )
 
 FAST_STORE = "--store-latency-ms=0..2"
+LOG_NAMES = ["log1", "log2", "log3"]
+LOG_OUTAGE_OPTIONS = [FAST_STORE, "--config=log.lease=6s", "--config=writer.shutdown_timeout=20s"]
 CREATE_SESSIONS = "CREATE UNLOGGED TABLE sessions AS SELECT generate_series(1, 1000) AS id"
 COUNT_SESSIONS = "SELECT count(*) FROM sessions"
+FIND_CHECKPOINTER = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
 STOP_SIGNAL_SKEW_SECONDS = 10
 
 
@@ -113,6 +117,25 @@ def test_backend_that_does_not_exit_delays_a_resignation_only_briefly(start_clus
             wait_for_message(cluster, "writer2", "elected", log_offset)
 
 
+def test_slow_checkpoint_of_a_resignation_keeps_unlogged_rows(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--standby-writers=1", "--config=log.lease=10s")
+    cluster.kill_nodes("writer1", "writer2")
+    faults = LinkFaults()
+    with run_node_behind_proxies(cluster, "writer1", ["storage1", "storage2"], faults):
+        query_when_available(cluster, "SELECT pg_current_xact_id()")
+        cluster.query(CREATE_SESSIONS)
+        [(checkpointer_pid,)] = cluster.query(FIND_CHECKPOINTER)
+        log_offsets = {name: len(cluster.read_log(name)) for name in ["writer1", "writer2"]}
+        cluster.start_node("writer2")
+        with pause_processes([checkpointer_pid]):
+            faults.is_blocked = True
+            wait_for_message(cluster, "writer1", "fast shutdown request", log_offsets["writer1"])
+            # This outlasts the 10 s that sessions get.
+            time.sleep(11)
+        wait_for_message(cluster, "writer2", "elected", log_offsets["writer2"])
+        assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
+
+
 def test_signalled_log_nodes_wait_for_the_successor_of_a_stopped_writer(start_cluster):
     cluster = start_with_standby(start_cluster)
     cluster.start_node("writer2")
@@ -187,7 +210,6 @@ def test_stop_waits_for_a_log_majority(start_cluster):
     assert cluster.query(COUNT_SESSIONS) == [(1000,)]
 
 
-@pytest.mark.xfail(reason="the shutdown checkpoint needs a log majority", strict=False)
 def test_stop_without_a_log_majority_keeps_unlogged_rows(start_cluster):
     cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=10s")
     cluster.query(CREATE_SESSIONS)
@@ -195,3 +217,108 @@ def test_stop_without_a_log_majority_keeps_unlogged_rows(start_cluster):
     cluster.run_local_command("stop", "writer1")
     cluster.start()
     assert cluster.query(COUNT_SESSIONS) == [(1000,)]
+
+
+def stop_during_commit(cluster, session, sql, log_names):
+    """Kills `log_names` before they store the WAL of `sql`, stops the writer and starts all."""
+    with closing(cluster.connect()) as observer:
+        wait_for_wait_event(observer, session.info.backend_pid, "ClientRead")
+        with pause_processes([cluster.get_node(name).pid for name in log_names]):
+            session.pgconn.send_query(sql.encode())
+            wait_for_wait_event(observer, session.info.backend_pid, "SyncRep")
+            cluster.kill_nodes(*log_names)
+    cluster.run_local_command("stop", "writer1")
+    cluster.start()
+
+
+@pytest.mark.parametrize(
+    ("log_names", "expected_row"),
+    [(LOG_NAMES[:2], (1, "new", 999, 1500)), (LOG_NAMES, (0, "old", 1000, 1000))],
+)
+def test_unlogged_rows_follow_the_outcome_of_a_commit_that_a_stop_interrupts(
+    start_cluster, log_names, expected_row
+):
+    cluster = start_cluster(*LOG_OUTAGE_OPTIONS)
+    cluster.query(f"""{CREATE_SESSIONS}; CREATE INDEX ON sessions USING gist (point(id, id));
+        CREATE UNLOGGED TABLE replaced AS SELECT 'old' AS version; CREATE TABLE payments ()""")
+    with closing(cluster.connect()) as session:
+        session.execute("""BEGIN; INSERT INTO payments DEFAULT VALUES;
+            UPDATE sessions SET id = id + 1000 WHERE id <= 500; DELETE FROM sessions WHERE id = 501;
+            TRUNCATE replaced; INSERT INTO replaced VALUES ('new')""")
+        stop_during_commit(cluster, session, "COMMIT", log_names)
+    summarize = """SELECT (SELECT count(*) FROM payments), (TABLE replaced), count(*), max(id)
+        FROM sessions WHERE point(id, id) <@ box '(0,0),(1e6,1e6)'"""
+    with cluster.connect() as connection:
+        connection.execute("SET enable_seqscan = off; SET enable_bitmapscan = off")
+        assert connection.execute(summarize).fetchall() == [expected_row]
+        connection.execute("DELETE FROM sessions")
+    # The log now ends with another writer's WAL, which outdates the saved files.
+    cluster.kill_nodes("writer1")
+    cluster.start()
+    assert cluster.query(COUNT_SESSIONS) == [(0,)]
+
+
+@pytest.mark.xfail(reason="the page has a multixact that the log lacks", raises=AssertionError)
+def test_stop_whose_multixact_reaches_no_log_node_keeps_unlogged_rows(start_cluster):
+    cluster = start_cluster(*LOG_OUTAGE_OPTIONS)
+    cluster.query(CREATE_SESSIONS)
+    lock_rows = "SELECT FROM sessions FOR SHARE"
+    with closing(cluster.connect()) as owner, closing(cluster.connect()) as session:
+        owner.execute(f"BEGIN; {lock_rows}")
+        session.execute("BEGIN; SELECT pg_current_xact_id()")
+        stop_during_commit(cluster, session, f"{lock_rows}; COMMIT", LOG_NAMES)
+    assert cluster.query("DELETE FROM sessions RETURNING 1") == 1000 * [(1,)]
+
+
+def test_standby_waits_for_an_upload_that_outlasts_the_stop(start_cluster):
+    cluster = start_with_standby(start_cluster, "--config=writer.shutdown_timeout=8s")
+    cluster.run_local_command("stop", "writer1")
+    is_upload_allowed = threading.Event()
+    is_upload_allowed.set()
+
+    def refuse_saved_parts(request):
+        is_part = request.method == "PUT" and "/writer/" in request.path
+        return not (is_part and request.path.endswith("/0")) or is_upload_allowed.is_set()
+
+    with ExitStack() as stack:
+        config_path, _ = stack.enter_context(record_store_requests(cluster, refuse_saved_parts))
+        writer = stack.enter_context(cluster.run_node_process("writer1", config_path))
+        query_when_available(cluster, "SELECT pg_current_xact_id()")
+        cluster.start_node("writer2")
+        wait_for_standby(cluster, "writer2")
+        log_offset = len(cluster.read_log("writer1"))
+        is_upload_allowed.clear()
+        writer.terminate()
+        wait_for_message(cluster, "writer1", "cannot save unlogged relations", log_offset)
+        # The standby would be elected once log.lease has passed.
+        time.sleep(4)
+        is_upload_allowed.set()
+        assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
+        writer.wait(timeout=120)
+
+
+def stop_both_writers_during_store_outage(start_cluster):
+    cluster = start_with_standby(start_cluster, "--config=writer.shutdown_timeout=15s")
+    cluster.query("DROP TABLE sessions")
+    # The killed standby no longer postpones the stop.
+    stop_during_store_outage(cluster)
+    return cluster
+
+
+def test_standby_waits_for_the_upload_of_a_restarted_writer(start_cluster):
+    cluster = stop_both_writers_during_store_outage(start_cluster)
+    log_offset = len(cluster.read_log("writer1"))
+    cluster.start_node("writer1")
+    wait_for_message(cluster, "writer1", "other writers wait", log_offset)
+    cluster.start_node("writer2")
+    wait_for_standby(cluster, "writer2")
+    cluster.set_store_faults()
+    assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
+
+
+@pytest.mark.xfail(reason="a stopped node cannot be told from a lost one", raises=AssertionError)
+def test_writer_that_starts_without_the_stopped_one_keeps_unlogged_rows(start_cluster):
+    cluster = stop_both_writers_during_store_outage(start_cluster)
+    cluster.set_store_faults()
+    cluster.start_node("writer2")
+    assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]

@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -11,7 +12,7 @@ import psycopg
 import pytest
 
 from harness.cluster import list_paths, wait_until
-from harness.writer import query_when_available
+from harness.writer import pause_processes, query_when_available
 
 FAST_STORE = "--store-latency-ms=0..2"
 
@@ -63,6 +64,31 @@ def mount_small_log_disks(cluster):
         yield [node.data_directory for node in nodes]
 
 
+def fill_disks(directories, free_mib):
+    for directory in directories:
+        with (directory / "filler").open("wb") as file:
+            byte_count = shutil.disk_usage(directory).free - (free_mib << 20)
+            os.posix_fallocate(file.fileno(), 0, byte_count)
+
+
+def overflow_log_disks(cluster, directories):
+    """The disks fill after the writer's last check, so the nodes must refuse a record."""
+    pids = [node.pid for node in cluster.list_nodes("log")]
+    with cluster.connect() as connection, cluster.connect() as observer:
+        [(start_lsn,)] = observer.execute("SELECT pg_current_wal_insert_lsn()")
+        has_record = f"SELECT pg_current_wal_insert_lsn() - '{start_lsn}' > 16 << 20"
+        with ThreadPoolExecutor(1) as pool:
+            with pause_processes(pids):
+                insertion = pool.submit(
+                    connection.execute,
+                    "SELECT pg_logical_emit_message(false, 'test', repeat('x', 16 << 20), true)",
+                )
+                wait_until(lambda: observer.execute(has_record).fetchone()[0], "the WAL has grown")
+                fill_disks(directories, 62)
+            with pytest.raises(psycopg.OperationalError):
+                insertion.result()
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
 def test_full_log_disks_keep_the_writer_and_allow_an_election(start_cluster):
     cluster = start_cluster(
@@ -80,13 +106,7 @@ def test_full_log_disks_keep_the_writer_and_allow_an_election(start_cluster):
         cluster.start_node("writer2")
         session = cluster.connect()
         assert session.execute("TABLE sessions").fetchall() == [(1,)]
-        for directory in directories:
-            with (directory / "filler").open("wb") as file:
-                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - (62 << 20))
-        # Backpressure does not apply to these records, and each one fills a segment.
-        with pytest.raises(psycopg.OperationalError), cluster.connect() as connection:
-            for _ in range(20):
-                connection.execute("SELECT pg_create_restore_point('a'), pg_switch_wal()")
+        overflow_log_disks(cluster, directories)
         assert "the disk is full" in cluster.read_log("log1") + cluster.read_log("log2")
         # An impaired writer with a ready standby would resign after 5 s.
         time.sleep(8)
@@ -101,3 +121,59 @@ def test_full_log_disks_keep_the_writer_and_allow_an_election(start_cluster):
             cluster.start_node(name)
         query_when_available(cluster, drop_slots)
         assert cluster.query("TABLE pg_replication_slots") == []
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+def test_stop_with_full_log_disks_keeps_unlogged_rows(start_cluster):
+    cluster = start_cluster(
+        FAST_STORE,
+        "--standby-writers=1",
+        "--config=log.segment_bytes=1048576",
+        "--config=log.lease=4s",
+        "--config=writer.shutdown_timeout=20s",
+    )
+    cluster.kill_nodes("writer2")
+    query_when_available(cluster, "SELECT pg_current_xact_id()")
+    cluster.query("CREATE UNLOGGED TABLE sessions AS SELECT 1")
+    with mount_small_log_disks(cluster) as directories:
+        query_when_available(cluster, "SELECT pg_current_xact_id()")
+        overflow_log_disks(cluster, directories)
+        cluster.run_local_command("stop", "writer1")
+        cluster.start_node("writer2")
+        assert query_when_available(cluster, "TABLE sessions") == [(1,)]
+
+
+def test_switches_pruning_and_large_old_rows_leave_the_reserve_of_the_log(start_cluster):
+    cluster = start_cluster(
+        FAST_STORE,
+        f"--config=log.max_bytes={96 << 20}",
+        "--config=writer.bulk_log_reserve_mib=32",
+        "--config=writer.backpressure_timeout=1s",
+        "--set=autovacuum=off",
+    )
+    cluster.query("SELECT pg_create_physical_replication_slot('idle', true)")
+    cluster.query("""CREATE EXTENSION pageinspect; CREATE TABLE documents (body text);
+        ALTER TABLE documents ALTER body SET STORAGE EXTERNAL, REPLICA IDENTITY FULL;
+        INSERT INTO documents SELECT repeat('x', 20 << 20);
+        CREATE TABLE purged AS SELECT generate_series(1, 100000) AS id""")
+    with cluster.connect(columnar="off") as connection:
+
+        def measure_refused_wal(sql):
+            [(start_lsn,)] = connection.execute("SELECT pg_current_wal_insert_lsn()")
+            with suppress(psycopg.errors.InsufficientResources):
+                connection.execute(sql)
+            measure_wal = f"SELECT pg_current_wal_insert_lsn() - '{start_lsn}'"
+            return connection.execute(measure_wal).fetchone()[0]
+
+        connection.execute("DELETE FROM purged")
+        with pytest.raises(psycopg.errors.InsufficientResources):
+            for _ in range(8):
+                connection.execute("SELECT pg_create_restore_point('a'), pg_switch_wal()")
+        assert measure_refused_wal("DELETE FROM documents") < 20000
+        with pytest.raises(psycopg.errors.InsufficientResources):
+            for _ in range(100):
+                connection.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 1 << 19))")
+        assert connection.execute("SELECT count(*) FROM purged").fetchall() == [(0,)]
+        list_tuples = "SELECT FROM heap_page_items(get_raw_page('purged', 0)) WHERE lp_len > 0"
+        assert connection.execute(list_tuples).rowcount > 0
+        connection.execute("SELECT pg_drop_replication_slot('idle')")

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lakeshared_types::Lsn;
 use serde::{Deserialize, Serialize};
 
 use crate::Secret;
@@ -48,12 +49,30 @@ impl WriterSettings {
     pub const LOG_EXTENDED_FILE: &str = "lakeshared_log_extended";
     /// A clean shutdown writes the end of the log to this file, in little-endian order.
     pub const SHUTDOWN_LSN_FILE: &str = "lakeshared_shutdown_lsn";
+    /// A shutdown creates this file once only its checkpoint remains.
+    pub const SESSIONS_ENDED_FILE: &str = "lakeshared_sessions_ended";
     /// Exists in a database's directory if autovacuum's counters cover earlier writers' changes.
     pub const COMPLETE_COUNTERS_FILE: &str = "lakeshared_complete_counters";
     /// The file that `ALTER SYSTEM` writes.
     pub const SYSTEM_SETTINGS_FILE: &str = "postgresql.auto.conf";
     /// A reader's copy of the reloadable values in the writer's `SYSTEM_SETTINGS_FILE`.
     pub const INHERITED_SETTINGS_FILE: &str = "postgresql.writer.conf";
+}
+
+/// What a shutdown without a log majority writes, as JSON, once the unlogged relations are in their
+/// files. They are valid if the log ends with WAL of `writer_id`, at `min_lsn` or later.
+#[derive(Serialize, Deserialize)]
+pub struct UnconfirmedStop {
+    pub writer_id: u64,
+    pub min_lsn: Lsn,
+    /// The end of the writer's own WAL.
+    pub end_lsn: Lsn,
+    /// PostgreSQL's counter for the page LSNs of unlogged GiST indexes.
+    pub unlogged_lsn: Lsn,
+}
+
+impl UnconfirmedStop {
+    pub const FILE_NAME: &str = "lakeshared_unconfirmed_stop";
 }
 
 impl Default for WriterSettings {

@@ -50,7 +50,8 @@ impl DiskProbe {
         })
     }
 
-    fn start_thread(
+    /// Calls `write_file` with `path` as its test write.
+    pub fn start_thread(
         path: PathBuf,
         write_file: fn(&Path) -> io::Result<()>,
     ) -> io::Result<Arc<DiskProbe>> {

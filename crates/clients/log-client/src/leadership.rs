@@ -50,6 +50,17 @@ impl Handover {
         self.term.log_end
     }
 
+    /// Returns the ID that all terms of this writer have.
+    pub fn get_writer_id(&self) -> u64 {
+        self.term.ballot.writer.0
+    }
+
+    /// Returns the ID of the writer that appended the last byte of the log.
+    pub fn find_last_writer_id(&self) -> Option<u64> {
+        let last_lsn = Lsn(self.term.log_end.0.checked_sub(1)?);
+        Some(self.term.history.find_term_at(last_lsn)?.writer.0)
+    }
+
     /// Returns whether the byte at `lsn` lies before the first term, so that the log never had it.
     pub fn precedes_first_term(&self, lsn: Lsn) -> bool {
         self.term.history.find_term_at(lsn).is_none()

@@ -50,11 +50,18 @@ pub enum Phase {
 pub enum WriterStatus {
     #[default]
     Idle,
-    /// A standby has checked that it can win an election and start.
+    /// A standby has checked that it can win an election and start. If no node holds a term, it
+    /// asks the others not to campaign.
     Ready,
     Healthy,
     /// The holder of the lease asks for a successor.
     Impaired,
+}
+
+impl WriterStatus {
+    pub fn holds_term(self) -> bool {
+        matches!(self, WriterStatus::Healthy | WriterStatus::Impaired)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +84,8 @@ pub struct Observation<'a> {
     pub has_local_fault: bool,
     /// The checks of [`Decision::checks_readiness`] have just passed.
     pub is_ready: bool,
+    /// The node must upload the unlogged relations of its last stop before any writer starts.
+    pub has_upload_priority: bool,
     /// The recent statuses of the other writer nodes.
     pub peer_statuses: &'a [WriterStatus],
 }
@@ -177,6 +186,7 @@ pub struct LeaseOwner {
     /// Resignations since any writer was last healthy.
     resignation_count: u32,
     recovery_timer: Timer,
+    upload_timer: Timer,
     next_campaign_time: Duration,
     /// Until then, another standby is known to be a better successor.
     deferral_end_time: Duration,
@@ -188,7 +198,7 @@ impl LeaseOwner {
         let previous_time = std::mem::replace(&mut self.step_time, now);
         let step_duration = now.saturating_sub(previous_time).min(MAX_STEP_DURATION);
         let decision = match observation.phase {
-            Phase::Standby => self.decide_as_standby(observation, now),
+            Phase::Standby => self.decide_as_standby(observation, now, step_duration),
             _ if self.term.is_abandoned => self.term.build_final_decision(false),
             Phase::Stopping { deadline } => {
                 self.decide_during_stop(observation, now >= deadline, step_duration)
@@ -214,7 +224,12 @@ impl LeaseOwner {
         decision
     }
 
-    fn decide_as_standby(&mut self, observation: &Observation<'_>, now: Duration) -> Decision {
+    fn decide_as_standby(
+        &mut self,
+        observation: &Observation<'_>,
+        now: Duration,
+        step_duration: Duration,
+    ) -> Decision {
         if std::mem::take(&mut self.term).resignation.is_some() {
             self.resignation_count += 1;
             self.next_campaign_time = now + CAMPAIGN_DELAY;
@@ -228,10 +243,20 @@ impl LeaseOwner {
         } else if checks_readiness && observation.peer_statuses.contains(&WriterStatus::Ready) {
             self.deferral_end_time = now + CAMPAIGN_DELAY;
         }
+        let waits_for_upload = observation.peer_statuses.contains(&WriterStatus::Ready)
+            && !(observation.peer_statuses.iter()).any(|status| status.holds_term());
+        // A status that lasts is no remnant of a resignation, and must outlast a few late messages.
+        if self
+            .upload_timer
+            .advance_if(waits_for_upload, step_duration)
+            >= CONFIRMATION_TIME
+        {
+            self.deferral_end_time = now + CAMPAIGN_DELAY;
+        }
         Decision {
-            delays_campaign: has_just_resigned || now < self.deferral_end_time,
+            delays_campaign: has_just_resigned || now < self.deferral_end_time || waits_for_upload,
             checks_readiness,
-            status: match is_ready {
+            status: match is_ready || observation.has_upload_priority {
                 true => WriterStatus::Ready,
                 false => WriterStatus::Idle,
             },

@@ -142,6 +142,7 @@ impl World {
             has_local_fault: node.fault == Fault::BlockedServer,
             is_ready: node.decision.checks_readiness
                 && ![Fault::NoStorage, Fault::BlockedServer].contains(&node.fault),
+            has_upload_priority: false,
             peer_statuses: &statuses,
         };
         let had_abandoned_term = node.decision.abandons_term();
@@ -368,4 +369,30 @@ fn only_node_with_storage_becomes_the_writer_after_random_faults() {
         world.run_seconds(120);
         assert_eq!(world.election_count, election_count);
     }
+}
+
+#[test]
+fn standby_does_not_campaign_while_another_node_uploads() {
+    let (mut uploader, mut standby) = (LeaseOwner::default(), LeaseOwner::default());
+    let mut now = Duration::ZERO;
+    let mut run_steps = |has_upload_priority, step_count| {
+        let run_step = |_| {
+            now += TICK;
+            let own_observation = Observation {
+                has_upload_priority,
+                ..Observation::default()
+            };
+            let observation = Observation {
+                peer_statuses: &[uploader.run_step(&own_observation, now).status],
+                ..Observation::default()
+            };
+            standby.run_step(&observation, now).delays_campaign
+        };
+        Vec::from_iter((0..step_count).map(run_step))
+    };
+    assert_eq!(run_steps(true, 20), [true; 20]);
+    assert_eq!(run_steps(false, 1), [false]);
+    assert_eq!(run_steps(true, 10_000), [true; 10_000]);
+    let delays = run_steps(false, 51);
+    assert_eq!((delays[40], delays[50]), (true, false));
 }

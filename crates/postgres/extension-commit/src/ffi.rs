@@ -32,6 +32,9 @@ pub(crate) struct CommitHooks {
     pub(crate) reserve_xid: extern "C" fn(u64),
     pub(crate) check_prepared_locks: extern "C-unwind" fn(c_long, c_long),
     pub(crate) begin_shutdown: extern "C" fn(),
+    pub(crate) has_log_space: extern "C" fn(usize) -> bool,
+    pub(crate) remove_dropped_tablespace: unsafe extern "C-unwind" fn(*const c_char),
+    pub(crate) mark_tablespace: unsafe extern "C" fn(*const c_char, pg_sys::Oid),
 }
 
 assert_layout!(
@@ -54,6 +57,9 @@ assert_layout!(
         reserve_xid,
         check_prepared_locks,
         begin_shutdown,
+        has_log_space,
+        remove_dropped_tablespace,
+        mark_tablespace,
     }
 );
 

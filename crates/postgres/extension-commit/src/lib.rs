@@ -28,7 +28,9 @@ mod snapshot;
 mod snapshot_holds;
 mod streamer;
 mod system_settings;
+mod tablespace_directories;
 mod throttle;
+mod unconfirmed_stop;
 mod wait;
 mod wal_reader;
 mod wal_writeback;
@@ -72,6 +74,9 @@ static COMMIT_HOOKS: CommitHooks = CommitHooks {
     reserve_xid: xid_reservation::reserve_xid,
     check_prepared_locks: prepared_locks::check_prepared_locks,
     begin_shutdown: lakeshared_extension_pages::begin_shutdown,
+    has_log_space: limits::has_log_space,
+    remove_dropped_tablespace: tablespace_directories::remove_dropped_tablespace,
+    mark_tablespace: tablespace_directories::mark_tablespace,
 };
 
 struct Installation {

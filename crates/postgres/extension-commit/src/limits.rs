@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use lakeshared_config::ClusterConfig;
+use lakeshared_extension_pages::wal::get_insert_lsn;
 use lakeshared_log_client::spawn_without_signals;
 use lakeshared_storage_client::ProgressMonitor;
 
@@ -93,6 +94,8 @@ impl WriteLimits {
             settings.bulk_log_reserve_mib,
         ]);
         positions.write_limit_lsn.store(write_limit, Relaxed);
+        let log_limit = log_full_lsn.saturating_sub(u64::from(settings.min_log_reserve_mib) << 20);
+        positions.log_limit_lsn.store(log_limit, Relaxed);
         positions
             .bulk_limit_lsn
             .store(bulk_limit.min(write_limit), Relaxed);
@@ -104,6 +107,16 @@ pub fn is_write_limit_reached() -> bool {
     // SAFETY: any process of a running writer can read the insert position.
     let insert_lsn = unsafe { pgrx::pg_sys::GetXLogInsertRecPtr() };
     insert_lsn > get_shared().positions.write_limit_lsn.load(Relaxed)
+}
+
+pub(crate) extern "C" fn has_log_space(record_size: usize) -> bool {
+    let positions = get_shared().positions;
+    let start_lsn = match record_size {
+        // This avoids the contended lock of the insert position.
+        0 => positions.streamed_lsn.load(Relaxed),
+        _ => get_insert_lsn().0,
+    };
+    start_lsn + record_size as u64 <= positions.log_limit_lsn.load(Relaxed)
 }
 
 pub fn is_shard_unreachable() -> bool {

@@ -50,6 +50,8 @@ pub(crate) struct Positions {
     pub(crate) bulk_limit_lsn: Padded<AtomicU64>,
     /// All transactions wait once their WAL passes this LSN.
     pub(crate) write_limit_lsn: Padded<AtomicU64>,
+    /// The part of `write_limit_lsn` that protects the log's reserve.
+    pub(crate) log_limit_lsn: Padded<AtomicU64>,
     /// Earlier XIDs belong to earlier writers.
     pub(crate) first_xid: Padded<AtomicU32>,
     /// No later writer assigns this full XID or a lower one.
@@ -128,6 +130,7 @@ impl Shared {
         // These last until the streamer has started.
         positions.bulk_limit_lsn.store(u64::MAX, SeqCst);
         positions.write_limit_lsn.store(u64::MAX, SeqCst);
+        positions.log_limit_lsn.store(u64::MAX, SeqCst);
         announce_term(&handover);
         let shared = Shared {
             config,

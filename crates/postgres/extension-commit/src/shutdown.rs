@@ -42,8 +42,8 @@ pub(crate) fn has_finished() -> bool {
 /// The checkpoint is an online one, because writing out a page can insert WAL.
 #[pg_guard]
 pub(crate) extern "C-unwind" fn write_last_checkpoint() {
-    // Fails if the streamer never starts. Otherwise the checkpoint waits for a log majority, until
-    // the launcher's deadline.
+    // Fails if the streamer never starts. Otherwise the checkpoint waits for a log majority, or for
+    // an unconfirmed stop.
     if !has_held_lease() {
         wait_for_lease();
     }

@@ -19,6 +19,7 @@ use crate::limits::WriteLimits;
 use crate::publisher::Publisher;
 use crate::shared::{Shared, get_shared};
 use crate::snapshot::{find_oldest_snapshot_lsn, start_announcing_snapshots};
+use crate::unconfirmed_stop::ShutdownMonitor;
 use crate::{
     config_reload, huge_pages, launcher_link, prewarm, shutdown, wal_reader, wal_writeback,
 };
@@ -84,6 +85,7 @@ struct Streamer {
     /// For how much of that time only renewals have kept the lease.
     renewal_only_duration: Duration,
     has_reported_extension: bool,
+    shutdown_monitor: Option<ShutdownMonitor>,
 }
 
 impl Streamer {
@@ -121,6 +123,7 @@ impl Streamer {
             last_progress: (Lsn::INVALID, Duration::ZERO),
             renewal_only_duration: Duration::ZERO,
             has_reported_extension: false,
+            shutdown_monitor: None,
         })
     }
 
@@ -130,6 +133,11 @@ impl Streamer {
             if is_tick {
                 self.run_periodic_work();
                 self.report_log_extension();
+                if shutdown::has_begun() {
+                    (self.shutdown_monitor)
+                        .get_or_insert_with(|| ShutdownMonitor::new(self.shared))
+                        .check_shutdown(self.shared)?;
+                }
             }
             let flushed_lsn = self.proposer.get_flushed_lsn();
             self.batch_ends

@@ -12,7 +12,8 @@ use lakeshared_types::Lsn;
 
 use crate::pending_upload::{record_pending_upload, remove_pending_upload};
 use crate::saved_files::{
-    check_upload, delete_saved_files, has_unlogged_relations, upload_saved_files,
+    check_upload, delete_saved_files, has_unlogged_relations, read_unconfirmed_stop,
+    upload_saved_files,
 };
 use crate::stop_record::StopRecord;
 
@@ -52,7 +53,9 @@ pub(crate) fn save_local_files(
     data_directory: &Path,
     retry_policy: RetryPolicy,
 ) -> anyhow::Result<()> {
-    let lsn = read_shutdown_lsn(data_directory).context("PostgreSQL did not shut down cleanly")?;
+    let lsn = (read_unconfirmed_stop(data_directory).map(|stop| stop.min_lsn))
+        .or_else(|| read_shutdown_lsn(data_directory))
+        .context("PostgreSQL did not shut down cleanly")?;
     if can_have_unlogged_relations(data_directory)
         && let Err(error) = record_pending_upload(node, data_directory, lsn)
     {
@@ -113,6 +116,11 @@ pub(crate) fn has_extended_log(data_directory: &Path) -> bool {
     data_directory
         .join(WriterSettings::LOG_EXTENDED_FILE)
         .exists()
+}
+
+/// Returns whether only the checkpoint remains of the shutdown of the server in `data_directory`.
+pub(crate) fn have_sessions_ended(data_directory: &Path) -> bool {
+    (data_directory.join(WriterSettings::SESSIONS_ENDED_FILE)).exists()
 }
 
 /// Deletes the files that were saved at or below `lsn`. After a failure, the next writer does.

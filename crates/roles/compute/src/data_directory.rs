@@ -124,13 +124,13 @@ impl StartState {
         let config = &node.config;
         let bucket = Bucket::connect(&config.object_store)?;
         let staging_directory = node.data_directory.join(STAGING_DIRECTORY_NAME);
-        let lsn = leadership.get_handover().get_log_end();
+        let handover = leadership.get_handover();
         let mut client = StorageClient::new(config);
         client.set_timeout(REQUEST_TIMEOUT);
         while !leadership.is_deposed() {
             let result = std::thread::scope(|scope| {
-                let download =
-                    scope.spawn(|| SavedFiles::download_files(&bucket, lsn, &staging_directory));
+                let download = scope
+                    .spawn(|| SavedFiles::download_files(&bucket, &handover, &staging_directory));
                 let mut state = StartState::fetch_once(&mut client, leadership)?;
                 state.saved_files = join_thread(download)?;
                 Ok(state)

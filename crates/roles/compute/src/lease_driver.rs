@@ -10,13 +10,17 @@ use lakeshared_lease::{Decision, LeaseOwner, Observation, Phase, WriterStatus};
 use lakeshared_log_client::{Leadership, RelayClient, read_boot_clock, spawn_without_signals};
 use parking_lot::Mutex;
 
+use crate::pending_upload::has_pending_upload;
 use crate::postmaster_probe::PostmasterProbe;
+use crate::server_messages::start_file_probe;
 use crate::writer_checks::{Check, Checker};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Each step allows renewals for this long, so that they also end if the thread stops.
 const RENEWAL_PERIOD: Duration = Duration::from_secs(5);
 const CAMPAIGN_POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A new node waits this long for the other writers' statuses, unless a log node answers earlier.
+const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A standby still counts for this long after its last status, which load can delay.
 const STANDBY_LIFETIME: Duration = Duration::from_secs(10);
 /// A test write that takes this long impairs a writer.
@@ -26,6 +30,7 @@ const STANDBY_DISK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct LeaseDriver {
     disk_probe: Arc<DiskProbe>,
+    log_file_probe: Option<Arc<DiskProbe>>,
     checker: Arc<Checker>,
     server_address: String,
     state: Mutex<State>,
@@ -45,6 +50,9 @@ struct State {
     campaign_time: Duration,
     /// When another writer node last had a status.
     peer_time: Option<Duration>,
+    /// Zero once a log node has sent the statuses of the other writer nodes.
+    first_campaign_time: Duration,
+    has_upload_priority: bool,
     decision: Decision,
 }
 
@@ -56,6 +64,7 @@ impl LeaseDriver {
         let config = &node.config;
         let driver = Arc::new(LeaseDriver {
             disk_probe,
+            log_file_probe: start_file_probe()?,
             checker: Checker::start(config)?,
             server_address: node.address.clone(),
             state: Mutex::new(State {
@@ -68,6 +77,8 @@ impl LeaseDriver {
                 postmaster_probe: None,
                 campaign_time: Duration::ZERO,
                 peer_time: None,
+                first_campaign_time: read_boot_clock() + FIRST_STATUS_TIMEOUT,
+                has_upload_priority: has_pending_upload(node),
                 decision: Decision::default(),
             }),
         });
@@ -85,7 +96,22 @@ impl LeaseDriver {
     pub(crate) fn request_campaign(&self) -> bool {
         let mut state = self.state.lock();
         state.campaign_time = read_boot_clock();
-        !state.decision.delays_campaign
+        !state.decision.delays_campaign && state.campaign_time >= state.first_campaign_time
+    }
+
+    /// While it is set, other writers do not campaign, because only this node has the unlogged relations.
+    pub(crate) fn set_upload_priority(&self, has_priority: bool) {
+        self.state.lock().has_upload_priority = has_priority;
+    }
+
+    /// Returns false also once another writer has been elected.
+    pub(crate) fn has_upload_priority(&self) -> bool {
+        self.state.lock().has_upload_priority
+    }
+
+    pub(crate) fn has_standby(&self) -> bool {
+        let peer_time = self.state.lock().peer_time;
+        peer_time.is_some_and(|time| read_boot_clock() < time + STANDBY_LIFETIME)
     }
 
     /// Takes over a term that the node has just won.
@@ -105,6 +131,12 @@ impl LeaseDriver {
         state.has_fetch_failed = state.phase == Phase::Fetching;
     }
 
+    /// A process that logs to a hung disk blocks too.
+    fn has_any_disk_failed(&self, timeout: Duration) -> bool {
+        (self.log_file_probe.iter().chain([&self.disk_probe]))
+            .any(|probe| probe.has_failed_or_exceeded(timeout))
+    }
+
     fn run_step(&self, state: &mut State) {
         let (now, leadership) = (read_boot_clock(), state.leadership.as_ref());
         let streamer_report = leadership.and_then(|term| term.get_streamer_report());
@@ -115,7 +147,7 @@ impl LeaseDriver {
         };
         let check_result = self.checker.poll_check(check);
         let lacks_storage = check_result == Some(false);
-        let has_disk_failed = self.disk_probe.has_failed_or_exceeded(WRITER_DISK_TIMEOUT);
+        let has_disk_failed = self.has_any_disk_failed(WRITER_DISK_TIMEOUT);
         if state.phase != Phase::Running || streamer_report.is_none() {
             state.postmaster_probe = None;
         } else if let Some(pid) = state.postmaster_pid.take() {
@@ -125,6 +157,12 @@ impl LeaseDriver {
         }
         let is_postmaster_blocked =
             (state.postmaster_probe.as_ref()).is_some_and(|probe| probe.has_timed_out());
+        let statuses_by_log_node = state.exchange.copy_peer_values();
+        if !statuses_by_log_node.is_empty() {
+            state.first_campaign_time = Duration::ZERO;
+        }
+        let peer_statuses = Vec::from_iter(statuses_by_log_node.into_values().flatten());
+        state.has_upload_priority &= !peer_statuses.iter().any(|status| status.holds_term());
         let observation = Observation {
             phase: state.phase,
             streamer_report,
@@ -132,10 +170,9 @@ impl LeaseDriver {
             has_local_fault: has_disk_failed || is_postmaster_blocked,
             is_ready: check_result == Some(true)
                 && now < state.campaign_time + CAMPAIGN_POLL_TIMEOUT
-                && !self.disk_probe.has_failed_or_exceeded(STANDBY_DISK_TIMEOUT),
-            peer_statuses: &Vec::from_iter(
-                state.exchange.copy_peer_values().into_values().flatten(),
-            ),
+                && !self.has_any_disk_failed(STANDBY_DISK_TIMEOUT),
+            has_upload_priority: state.has_upload_priority && !self.disk_probe.has_disk_failed(),
+            peer_statuses: &peer_statuses,
         };
         if !observation.peer_statuses.is_empty() {
             state.peer_time = Some(now);
@@ -150,6 +187,9 @@ impl LeaseDriver {
                 is_postmaster_blocked,
                 "the writer makes no progress; asking for a standby"
             ),
+            WriterStatus::Ready if state.has_upload_priority => {
+                tracing::info!("other writers wait until unlogged relations are uploaded");
+            }
             WriterStatus::Ready => tracing::info!("ready to replace the writer"),
             WriterStatus::Idle | WriterStatus::Healthy => {}
         }
@@ -200,8 +240,7 @@ impl HeldTerm {
     }
 
     pub(crate) fn has_standby(&self) -> bool {
-        let peer_time = self.driver.state.lock().peer_time;
-        peer_time.is_some_and(|time| read_boot_clock() < time + STANDBY_LIFETIME)
+        self.driver.has_standby()
     }
 
     /// No process of PostgreSQL may still be running.

@@ -12,6 +12,7 @@ mod proxy_drain;
 mod published_settings;
 mod saved_files;
 mod server;
+mod server_messages;
 mod settings;
 mod source_directory;
 mod stop_record;

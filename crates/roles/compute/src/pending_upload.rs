@@ -12,7 +12,7 @@ use lakeshared_log_client::LogRecord;
 use lakeshared_types::{Lsn, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::saved_files::{compute_checksum, upload_saved_files};
+use crate::saved_files::{compute_checksum, read_unconfirmed_stop, upload_saved_files};
 
 const FILE_NAME: &str = "pending_upload.json";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -88,10 +88,10 @@ fn upload_if_current(
     ensure!(record.log_id == Some(log_id), "they belong to another log");
     // Without the manifest, the upload is at worst unnecessary.
     let roots = read_live_roots(bucket, &[ShardId(0)]).unwrap_or_default();
+    let end_lsn = read_unconfirmed_stop(data_directory).map_or(record.lsn, |stop| stop.end_lsn);
     ensure!(
-        roots.iter().all(|root| root.covered_lsn <= record.lsn),
-        "another writer has extended the log past {}",
-        record.lsn
+        roots.iter().all(|root| root.covered_lsn <= end_lsn),
+        "another writer has extended the log past {end_lsn}"
     );
     ensure!(
         compute_checksum(data_directory, record.lsn)? == record.checksum,

@@ -5,6 +5,9 @@
 //! that LSN. The next writer's first record therefore invalidates them, and a crash cannot bring back
 //! old rows. Part 0 is uploaded last, so it exists only if all parts do. Each attempt to create the
 //! cluster has its own log ID.
+//!
+//! After an [`UnconfirmedStop`], the objects are `writer/LSN-LOG_ID-WRITER_ID/INDEX`. They are valid
+//! while the log ends with that writer's WAL, at that LSN or later.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -13,9 +16,9 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError};
-use lakeshared_config::WriterSettings;
+use lakeshared_config::{UnconfirmedStop, WriterSettings};
 use lakeshared_lake::{map_concurrently, read_live_roots};
-use lakeshared_log_client::LogRecord;
+use lakeshared_log_client::{Handover, LogRecord};
 use lakeshared_pgstate::{decompress_lz4, read_unlogged_lsn, write_unlogged_lsn};
 use lakeshared_types::{Fork, Lsn, ShardId};
 use serde::{Deserialize, Serialize};
@@ -104,12 +107,78 @@ fn format_directory_name(lsn: Lsn) -> String {
     format!("{SAVED_FILES_DIRECTORY}/{:016X}", lsn.0)
 }
 
-fn format_part_name(log_id: u64, lsn: Lsn, index: usize) -> String {
-    format_directory_name(lsn) + &format_name_suffix(log_id, index)
+/// Identifies the parts of one stop.
+#[derive(Clone, Copy)]
+struct StopId {
+    lsn: Lsn,
+    log_id: u64,
+    /// Only an unconfirmed stop has one.
+    writer_id: Option<u64>,
 }
 
-fn format_name_suffix(log_id: u64, index: usize) -> String {
-    format!("-{log_id:016x}/{index}")
+impl StopId {
+    fn format_part_name(self, index: usize) -> String {
+        let writer_suffix = (self.writer_id).map_or(String::new(), |id| format!("-{id:016x}"));
+        let directory_name = format_directory_name(self.lsn);
+        format!(
+            "{directory_name}-{:016x}{writer_suffix}/{index}",
+            self.log_id
+        )
+    }
+
+    /// Returns `None` unless `name` is that of a part 0.
+    fn parse_part_name(name: &str) -> Option<StopId> {
+        let directory_name = name.strip_suffix("/0")?.rsplit('/').next()?;
+        let mut numbers = (directory_name.split('-')).map(|text| u64::from_str_radix(text, 16));
+        Some(StopId {
+            lsn: Lsn(numbers.next()?.ok()?),
+            log_id: numbers.next()?.ok()?,
+            writer_id: numbers.next().transpose().ok()?,
+        })
+    }
+}
+
+/// Lists the stops of the log `log_id` whose upload is complete.
+fn list_stops(bucket: &Bucket, log_id: u64) -> Result<Vec<StopId>, BucketError> {
+    let objects = bucket.list_objects(SAVED_FILES_DIRECTORY)?;
+    let stops = (objects.iter()).filter_map(|object| StopId::parse_part_name(&object.name));
+    Ok(stops.filter(|stop| stop.log_id == log_id).collect())
+}
+
+/// Returns the stop whose files are valid at the end of the log, and its part 0.
+fn find_valid_stop(
+    bucket: &Bucket,
+    handover: &Handover,
+) -> Result<Option<(StopId, Vec<u8>)>, BucketError> {
+    let read_first_part = |stop: StopId| match bucket.get_object(&stop.format_part_name(0)) {
+        Err(BucketError::NotFound { .. }) => Ok(None),
+        result => result.map(|object| Some((stop, object.into()))),
+    };
+    let (lsn, log_id) = (handover.get_log_end(), LogRecord::read(bucket)?.log_id);
+    let confirmed_stop = StopId {
+        lsn,
+        log_id,
+        writer_id: None,
+    };
+    if let Some(result) = read_first_part(confirmed_stop)? {
+        return Ok(Some(result));
+    }
+    let writer_id = handover.find_last_writer_id();
+    let mut stops = list_stops(bucket, log_id)?.into_iter();
+    match stops.find(|stop| writer_id.is_some() && stop.writer_id == writer_id) {
+        Some(stop) if stop.lsn > lsn => {
+            tracing::error!(
+                "unlogged relations are empty: they need the WAL through {}, but the log ends at {lsn}",
+                stop.lsn
+            );
+            Ok(None)
+        }
+        stop => stop.map_or(Ok(None), read_first_part),
+    }
+}
+
+pub(crate) fn read_unconfirmed_stop(root: &Path) -> Option<UnconfirmedStop> {
+    serde_json::from_slice(&std::fs::read(root.join(UnconfirmedStop::FILE_NAME)).ok()?).ok()
 }
 
 /// Returns the files below `root/directory`, relative to `root`.
@@ -142,11 +211,15 @@ fn list_database_files(root: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
     Ok(paths)
 }
 
-/// Returns whether `path` is a segment of an unlogged relation, other than its init fork.
-fn is_unlogged_file(path: &Path, all_paths: &BTreeSet<PathBuf>) -> bool {
+fn get_init_fork_path(path: &Path) -> PathBuf {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let relfilenumber = name.split(['_', '.']).next().unwrap_or_default();
-    let init_path = path.with_file_name(format!("{relfilenumber}{}", Fork::Init.get_file_suffix()));
+    path.with_file_name(format!("{relfilenumber}{}", Fork::Init.get_file_suffix()))
+}
+
+/// Returns whether `path` is a segment of an unlogged relation, other than its init fork.
+fn is_unlogged_file(path: &Path, all_paths: &BTreeSet<PathBuf>) -> bool {
+    let init_path = get_init_fork_path(path);
     init_path != path && all_paths.contains(&init_path)
 }
 
@@ -208,7 +281,10 @@ fn read_part(root: &Path, parts: &[Vec<Extent>], lsn: Lsn, index: usize) -> anyh
         lsn,
         index,
         part_count: parts.len(),
-        unlogged_lsn: read_unlogged_lsn(root)?,
+        unlogged_lsn: match read_unconfirmed_stop(root) {
+            Some(stop) => stop.unlogged_lsn,
+            None => read_unlogged_lsn(root)?,
+        },
         extents,
     })
 }
@@ -238,12 +314,14 @@ pub fn upload_saved_files(
     lsn: Lsn,
 ) -> anyhow::Result<()> {
     let parts = plan_parts(root)?;
+    let stop = StopId {
+        lsn,
+        log_id,
+        writer_id: read_unconfirmed_stop(root).map(|stop| stop.writer_id),
+    };
     let upload_part = |&index: &usize| -> anyhow::Result<()> {
         let part = read_part(root, &parts, lsn, index)?;
-        Ok(bucket.put_object(
-            &format_part_name(log_id, lsn, index),
-            part.encode_object()?.into(),
-        )?)
+        Ok(bucket.put_object(&stop.format_part_name(index), part.encode_object()?.into())?)
     };
     map_concurrently(
         &Vec::from_iter(1..parts.len()),
@@ -267,22 +345,21 @@ pub(crate) fn delete_saved_files(bucket: &Bucket, lsn: Lsn) -> Result<(), Bucket
 pub fn verify_saved_files(bucket: &Bucket) -> anyhow::Result<()> {
     let log_id = LogRecord::read(bucket)?.log_id;
     let roots = read_live_roots(bucket, &[ShardId(0)])?;
-    let start_name = format_directory_name(roots[0].covered_lsn);
     let read_part =
         |name: &str| Part::decode_object(&bucket.get_object(name)?).context(name.to_owned());
-    for object in bucket.list_objects(SAVED_FILES_DIRECTORY)? {
-        if object.name < start_name || !object.name.ends_with(&format_name_suffix(log_id, 0)) {
+    for stop in list_stops(bucket, log_id)? {
+        if stop.lsn < roots[0].covered_lsn {
             continue;
         }
-        let result = read_part(&object.name).and_then(|first| {
-            (1..first.part_count).try_for_each(|index| {
-                read_part(&format_part_name(log_id, first.lsn, index)).map(drop)
-            })
+        let first_name = stop.format_part_name(0);
+        let result = read_part(&first_name).and_then(|first| {
+            (1..first.part_count)
+                .try_for_each(|index| read_part(&stop.format_part_name(index)).map(drop))
         });
         // A writer that starts meanwhile deletes the parts.
         if result.is_err()
             && !matches!(
-                bucket.get_object(&object.name),
+                bucket.get_object(&first_name),
                 Err(BucketError::NotFound { .. })
             )
         {
@@ -296,31 +373,30 @@ pub fn verify_saved_files(bucket: &Bucket) -> anyhow::Result<()> {
 pub(crate) struct SavedFiles {
     directory: PathBuf,
     unlogged_lsn: Lsn,
+    is_unconfirmed: bool,
 }
 
 impl SavedFiles {
-    /// Replaces `directory`. Returns `None` if no writer shut down cleanly at `lsn`.
+    /// Replaces `directory`. Returns `None` if no saved files are valid at the end of the log.
     pub(crate) fn download_files(
         bucket: &Bucket,
-        lsn: Lsn,
+        handover: &Handover,
         directory: &Path,
     ) -> anyhow::Result<Option<SavedFiles>> {
         recreate_directory(directory, 0o700)?;
-        let log_id = LogRecord::read(bucket)?.log_id;
-        let first_name = format_part_name(log_id, lsn, 0);
-        let first_object = match bucket.get_object(&first_name) {
-            Err(BucketError::NotFound { .. }) => return Ok(None),
-            result => result?,
+        let Some((stop, first_object)) = find_valid_stop(bucket, handover)? else {
+            return Ok(None);
         };
+        let first_name = stop.format_part_name(0);
         let extract_part = |index: usize| {
-            let name = format_part_name(log_id, lsn, index);
+            let name = stop.format_part_name(index);
             let read_part = || {
                 let part = match index {
                     0 => Part::decode_object(&first_object)?,
                     _ => Part::decode_object(&bucket.get_object(&name)?)?,
                 };
                 ensure!(
-                    (part.lsn, part.index) == (lsn, index),
+                    (part.lsn, part.index) == (stop.lsn, index),
                     "it holds another part"
                 );
                 Ok(part)
@@ -341,6 +417,7 @@ impl SavedFiles {
         Ok(Some(SavedFiles {
             directory: directory.to_owned(),
             unlogged_lsn,
+            is_unconfirmed: stop.writer_id.is_some(),
         }))
     }
 
@@ -348,6 +425,10 @@ impl SavedFiles {
     pub(crate) fn install_files(&self, root: &Path) -> anyhow::Result<()> {
         for path in list_files(&self.directory, "")? {
             let destination = root.join(&path);
+            // The log can lack a relation's creation or hold its removal, and no counters were saved.
+            if self.is_unconfirmed && !get_init_fork_path(&destination).exists() {
+                continue;
+            }
             std::fs::create_dir_all(destination.parent().unwrap_or(root))?;
             std::fs::rename(self.directory.join(&path), destination)?;
         }

@@ -1,26 +1,34 @@
 //! A running postmaster and its children.
 
-use std::io;
+use std::io::{self, Write};
 use std::process::{Child, Command, ExitStatus};
+use std::thread::JoinHandle;
 
 use nix::sys::prctl::set_child_subreaper;
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::waitpid;
 use nix::unistd::Pid;
 
+use crate::server_messages::forward_messages;
+
 /// It must be used on the main thread, which must start no other child meanwhile.
 pub(crate) struct Server {
     postmaster: Child,
     /// Such as a log collector that a start script has left before its `exec`.
     inherited_children: Vec<Pid>,
+    message_thread: Option<JoinHandle<()>>,
 }
 
 impl Server {
-    pub(crate) fn start(mut command: Command) -> io::Result<Server> {
+    pub(crate) fn start(
+        mut command: Command,
+        standard_error: impl Write + Send + 'static,
+    ) -> io::Result<Server> {
         // Each backend has its own session, so only a new parent can find all of them.
         set_child_subreaper(true)?;
         Ok(Server {
             inherited_children: list_children()?,
+            message_thread: forward_messages(&mut command, standard_error)?,
             postmaster: command.spawn()?,
         })
     }
@@ -76,7 +84,7 @@ impl Server {
             let mut orphans = list_children()?;
             orphans.retain(|child| !self.inherited_children.contains(child));
             if orphans.is_empty() {
-                return Ok(());
+                break;
             }
             for &orphan in &orphans {
                 kill(orphan, Signal::SIGKILL)?;
@@ -85,6 +93,10 @@ impl Server {
                 waitpid(orphan, None)?;
             }
         }
+        if let Some(thread) = self.message_thread {
+            thread.join().expect("a panic aborts the process");
+        }
+        Ok(())
     }
 }
 

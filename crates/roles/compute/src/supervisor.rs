@@ -2,7 +2,7 @@
 //! start over.
 
 use std::cell::{Cell, RefCell};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::process::Command;
@@ -43,7 +43,7 @@ const READER_ARGUMENTS: [&str; 3] = [
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const TOPOLOGY_RETRY_DELAY: Duration = Duration::from_millis(500);
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// After a resignation, this limits PostgreSQL's shutdown, and the retries of each upload request.
+/// After a resignation, this limits the exit of all sessions, and the retries of each upload request.
 const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node does not campaign with less free space, which is two WAL segments.
 const MIN_FREE_BYTES: u64 = 32 << 20;
@@ -57,10 +57,12 @@ const MAX_FAILED_START_TIME: Duration = Duration::from_secs(10);
 const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Runs the node until it fails or receives SIGTERM or SIGINT. It must be called on the main
-/// thread before any other starts, because later threads inherit its signal mask.
+/// thread before any other starts, because later threads inherit its signal mask. The result of
+/// `open_standard_error` must not block.
 pub fn run_node(
     node: &NodeContext,
     access_rules: Option<&ImportedAccessRules>,
+    open_standard_error: fn() -> Box<dyn Write + Send>,
 ) -> anyhow::Result<()> {
     let stop_signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
     stop_signals.thread_block()?;
@@ -73,6 +75,7 @@ pub fn run_node(
         data_directory: node.data_directory.join("pgdata"),
         lease_driver: (node.role == Role::Writer).then(start_driver).transpose()?,
         disk_probe,
+        open_standard_error,
         failed_start_count: Cell::new(0),
         has_stop_signal: Cell::new(false),
         stop_signals: SignalFd::with_flags(
@@ -101,6 +104,7 @@ struct Supervisor<'a> {
     settings: RefCell<CurrentSettings<'a>>,
     data_directory: PathBuf,
     disk_probe: Arc<DiskProbe>,
+    open_standard_error: fn() -> Box<dyn Write + Send>,
     /// A reader has none.
     lease_driver: Option<Arc<LeaseDriver>>,
     /// How many servers in a row have exited by themselves before their first commit.
@@ -117,6 +121,9 @@ impl Supervisor<'_> {
             if upload.is_none() {
                 return Ok(Outcome::Stop);
             }
+        }
+        if let Some(driver) = &self.lease_driver {
+            driver.set_upload_priority(false);
         }
         self.prepare_configuration()?;
         self.check_disk_space()?;
@@ -152,7 +159,8 @@ impl Supervisor<'_> {
         if let Some(cache) = disk_cache {
             cache.pass_to_command(&mut command)?;
         }
-        let mut server = Server::start(command).context("cannot start PostgreSQL")?;
+        let mut server = Server::start(command, (self.open_standard_error)())
+            .context("cannot start PostgreSQL")?;
         if let Some(term) = &term {
             term.set_postmaster_pid(server.get_postmaster_pid());
         }
@@ -220,6 +228,11 @@ impl Supervisor<'_> {
         {
             tracing::error!("cannot save unlogged relations and statistics: {error:#}");
         }
+        // A writer that has resigned can be the only node that cannot reach the object store.
+        let has_upload_priority = !has_resigned && has_pending_upload(self.node);
+        if let Some(driver) = &self.lease_driver {
+            driver.set_upload_priority(has_upload_priority);
+        }
         if let Some(term) = &term {
             // From here on the lease expires, even if a blocked process never exits.
             term.enter_phase(Phase::Standby);
@@ -231,10 +244,14 @@ impl Supervisor<'_> {
         }
         server.stop()?;
         if let Some((term, leadership)) = term.zip(leadership) {
-            term.release_lease();
+            // Until the lease expires, the standby has time to learn of the upload.
+            if !(has_upload_priority && term.has_standby()) {
+                term.release_lease();
+            }
             clean_stop::publish_log_end(&self.node.config, &leadership, &self.data_directory);
         }
         if self.is_stop_requested()? {
+            self.upload_while_standby_waits();
             return Ok(Outcome::Stop);
         }
         let Some(status) = exit_status.filter(|_| !has_resigned) else {
@@ -341,6 +358,23 @@ impl Supervisor<'_> {
         false
     }
 
+    /// A standby would start with empty unlogged relations as soon as this node has exited. The
+    /// process must exit afterwards, because the upload can still be running.
+    fn upload_while_standby_waits(&self) {
+        let driver = self.lease_driver.as_ref();
+        let is_awaited =
+            || driver.is_some_and(|driver| driver.has_upload_priority() && driver.has_standby());
+        if !is_awaited() {
+            return;
+        }
+        tracing::warn!("postponing the exit until unlogged relations are uploaded");
+        let (node, path) = (self.node.clone(), self.data_directory.clone());
+        let upload = std::thread::spawn(move || finish_pending_upload(&node, &path));
+        while !upload.is_finished() && is_awaited() {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
     /// Statistics alone do not justify a later failover.
     fn can_save_after_resignation(&self, term: &HeldTerm) -> bool {
         term.allows_clean_stop()
@@ -365,7 +399,9 @@ impl Supervisor<'_> {
         };
         set_deadline();
         while server.get_exit_status()?.is_none() {
-            let delays_failover = has_resigned && start_time.elapsed() > RESIGNATION_TIMEOUT;
+            let delays_failover = has_resigned
+                && start_time.elapsed() > RESIGNATION_TIMEOUT
+                && !clean_stop::have_sessions_ended(path);
             ensure!(
                 term.allows_clean_stop() && !delays_failover,
                 "PostgreSQL's shutdown timed out"

@@ -16,6 +16,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_QUEUED_MESSAGE_COUNT: usize = 1024;
 
 static FORMAT: OnceLock<LogFormat> = OnceLock::new();
+static QUEUE: OnceLock<QueuedStderr> = OnceLock::new();
 static IS_BLOCKED: AtomicBool = AtomicBool::new(false);
 
 /// Passes each message to a thread, so that a hung disk or log collector blocks no other thread.
@@ -62,13 +63,19 @@ impl Write for QueuedStderr {
     }
 }
 
+/// Returns a writer to standard error that drops messages instead of blocking.
+pub fn open_queued_stderr() -> Box<dyn Write + Send> {
+    let start_queue = || QueuedStderr::start().expect("a new process can start a thread");
+    Box::new(QUEUE.get_or_init(start_queue).clone())
+}
+
 /// The environment variable `LAKESHARED_LOG` overrides `default_filter`. `role` is `None` for a command.
 pub fn initialize_logging(format: LogFormat, default_filter: &str, role: Option<Role>) {
     let filter = std::env::var("LAKESHARED_LOG").unwrap_or_else(|_| default_filter.to_owned());
-    // A blocked writer would keep its lease, whereas other nodes have peers that serve meanwhile.
-    let writer = if role == Some(Role::Writer) {
-        let queue = QueuedStderr::start().expect("a new process can start a thread");
-        BoxMakeWriter::new(move || queue.clone())
+    // A blocked supervisor would keep its server and its lease, whereas other nodes have peers that
+    // serve meanwhile.
+    let writer = if matches!(role, Some(Role::Writer | Role::Reader)) {
+        BoxMakeWriter::new(open_queued_stderr)
     } else {
         BoxMakeWriter::new(io::stderr)
     };

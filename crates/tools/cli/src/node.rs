@@ -17,7 +17,7 @@ use nix::unistd::Pid;
 
 use crate::cluster::load_access_rules;
 use crate::data_directory::{claim_data_directory, create_private_directory};
-use crate::logging::initialize_logging;
+use crate::logging::{initialize_logging, open_queued_stderr};
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -105,7 +105,8 @@ pub fn run_configured_node(
             lakeshared_scan::run_node(&node, crate::allocator::purge_free_memory)
         }
         Role::Writer | Role::Reader => {
-            lakeshared_compute::run_node(&node, load_access_rules(&node.config)?.as_ref())
+            let access_rules = load_access_rules(&node.config)?;
+            lakeshared_compute::run_node(&node, access_rules.as_ref(), open_queued_stderr)
         }
     }
 }

@@ -1,0 +1,135 @@
+//! Ends a shutdown that waits for a log majority, and keeps the unlogged relations.
+//!
+//! Their pages stay valid if the log loses its unacknowledged WAL. No commit in that WAL has been
+//! visible, so no hint bit depends on it, and no later writer assigns one of its XIDs. Only a
+//! multixact needs its record.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use lakeshared_config::{UnconfirmedStop, WriterSettings};
+use lakeshared_pgformat::wal::{ResourceManager, WalDecoder};
+use lakeshared_types::Lsn;
+use pgrx::prelude::*;
+
+use crate::ffi::exit_as_crash;
+use crate::lease::{is_log_stalled, read_leased_visible_lsn};
+use crate::shared::{Shared, get_process_number};
+use crate::slot::SlotState;
+use crate::wal_reader;
+
+const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The streamer's state during a shutdown.
+pub(crate) struct ShutdownMonitor {
+    next_attempt_time: Instant,
+    has_reported_session_end: bool,
+}
+
+impl ShutdownMonitor {
+    /// The log gets half of `writer.shutdown_timeout` to return, and the upload gets the rest.
+    pub(crate) fn new(shared: &Shared) -> ShutdownMonitor {
+        ShutdownMonitor {
+            next_attempt_time: Instant::now() + shared.config.writer.shutdown_timeout / 2,
+            has_reported_session_end: false,
+        }
+    }
+
+    /// Only the streamer's main thread may call this, because it alone ends waits for the log.
+    pub(crate) fn check_shutdown(&mut self, shared: &Shared) -> anyhow::Result<()> {
+        if !self.has_reported_session_end && list_backend_numbers().next().is_none() {
+            self.has_reported_session_end =
+                std::fs::write(WriterSettings::SESSIONS_ENDED_FILE, "").is_ok();
+        }
+        let is_log_unavailable = read_leased_visible_lsn().is_none() || is_log_stalled();
+        if !is_log_unavailable || Instant::now() < self.next_attempt_time {
+            return Ok(());
+        }
+        self.next_attempt_time = Instant::now() + ATTEMPT_INTERVAL;
+        let waits_for_log = |number: usize| {
+            matches!(
+                shared.wait_slots[number].get_state(),
+                SlotState::Waiting { .. }
+            )
+        };
+        if !list_backend_numbers().all(waits_for_log) || !write_unlogged_buffers() {
+            return Ok(());
+        }
+        let end_lsn = wal_reader::wait_for_inserted_lsn();
+        let stop = UnconfirmedStop {
+            writer_id: shared.handover.get_writer_id(),
+            min_lsn: find_min_lsn(Lsn(shared.positions.visible_lsn.load(SeqCst)), end_lsn)?,
+            end_lsn,
+            // SAFETY: the function only increments a counter in shared memory.
+            unlogged_lsn: Lsn(unsafe { pg_sys::GetFakeLSNForUnloggedRel() }),
+        };
+        std::fs::write(UnconfirmedStop::FILE_NAME, serde_json::to_vec(&stop)?)?;
+        log!("stopping without a log majority; unlogged relations are written out");
+        exit_as_crash()
+    }
+}
+
+/// Lists the other processes that can change a page, which excludes the auxiliary ones.
+fn list_backend_numbers() -> impl Iterator<Item = usize> {
+    // SAFETY: `allProcs` starts with `MaxBackends` entries, whose `pid` is 0 while they are unused.
+    let (backend_count, processes) =
+        unsafe { (pg_sys::MaxBackends as usize, (*pg_sys::ProcGlobal).allProcs) };
+    (0..backend_count).filter(move |&number| {
+        // SAFETY: see above.
+        let pid = unsafe { (&raw const (*processes.add(number)).pid).read_volatile() };
+        pid != 0 && number != get_process_number()
+    })
+}
+
+/// Returns false if a waiting backend has locked a page of an unlogged relation in order to change it.
+fn write_unlogged_buffers() -> bool {
+    // SAFETY: the streamer has a `PGPROC` and holds no lock. No process changes a buffer's tag, and
+    // each buffer is pinned and share-locked during its write. An error ends the server.
+    unsafe {
+        if pg_sys::CurrentResourceOwner.is_null() {
+            pg_sys::CurrentResourceOwner =
+                pg_sys::ResourceOwnerCreate(std::ptr::null_mut(), c"unconfirmed stop".as_ptr());
+        }
+        (0..pg_sys::NBuffers).all(|index| {
+            let descriptor = &raw mut (*pg_sys::BufferDescriptors.add(index as usize)).bufferdesc;
+            let state = (&raw const (*descriptor).state.value).read_volatile();
+            let (tag, buffer) = ((*descriptor).tag, index + 1);
+            let locator = pg_sys::RelFileLocator {
+                spcOid: tag.spcOid,
+                dbOid: tag.dbOid,
+                relNumber: tag.relNumber,
+            };
+            if state & (pg_sys::BM_VALID | pg_sys::BM_PERMANENT) != pg_sys::BM_VALID {
+                return true;
+            }
+            if !pg_sys::ReadRecentBuffer(locator, tag.forkNum, tag.blockNum, buffer) {
+                return false;
+            }
+            let lock = &raw mut (*descriptor).content_lock;
+            let is_locked = pg_sys::LWLockConditionalAcquire(lock, pg_sys::LWLockMode::LW_SHARED);
+            if is_locked {
+                pg_sys::FlushOneBuffer(buffer);
+                pg_sys::LWLockRelease(lock);
+            }
+            pg_sys::ReleaseBuffer(buffer);
+            is_locked
+        })
+    }
+}
+
+/// Returns the end of the last multixact record up to `end_lsn`, or `visible_lsn` if none follows it.
+fn find_min_lsn(visible_lsn: Lsn, end_lsn: Lsn) -> anyhow::Result<Lsn> {
+    let (mut min_lsn, mut decoder) = (visible_lsn, WalDecoder::new(visible_lsn));
+    let mut read_lsn = visible_lsn;
+    while read_lsn < end_lsn {
+        let entry = wal_reader::read_entry(read_lsn, end_lsn)?;
+        read_lsn = read_lsn + entry.len() as u64;
+        let mut input = entry.as_slice();
+        while let Some(record) = decoder.decode_next(&mut input)? {
+            if record.resource_manager == ResourceManager::MultiXact {
+                min_lsn = record.end_lsn;
+            }
+        }
+    }
+    Ok(min_lsn)
+}
