@@ -1,5 +1,6 @@
 """A blocked postmaster, disk or logger does not keep a writer's lease."""
 
+import fcntl
 import os
 import re
 import select
@@ -166,3 +167,26 @@ def test_writer_that_answers_new_connections_slowly_keeps_its_term(start_cluster
         time.sleep(15)
         session.execute("ALTER SYSTEM RESET pre_auth_delay")
         session.execute("SELECT pg_reload_conf()")
+
+
+def test_storage_node_with_blocked_standard_error_takes_shards_over(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2")
+    cluster.kill_nodes("storage1", "storage2")
+    directory = cluster.get_node("storage1").data_directory
+    command = [get_program("lakeshared"), "node", "storage1", f"--config={cluster.config_path}"]
+    with ExitStack() as stack:
+        reader, writer = os.pipe()
+        for descriptor in [reader, writer]:
+            stack.callback(os.close, descriptor)
+        os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+        node = stack.enter_context(
+            subprocess.Popen([*command, f"--data-dir={directory}"], stderr=writer)
+        )
+        stack.callback(node.kill)
+        query_when_available(cluster, "CREATE TABLE IF NOT EXISTS payments AS SELECT 1")
+
+        def try_flush():
+            with suppress(RuntimeError):
+                return cluster.flush()
+
+        wait_until(try_flush, "storage1 publishes every shard")

@@ -72,9 +72,8 @@ pub fn open_queued_stderr() -> Box<dyn Write + Send> {
 /// The environment variable `LAKESHARED_LOG` overrides `default_filter`. `role` is `None` for a command.
 pub fn initialize_logging(format: LogFormat, default_filter: &str, role: Option<Role>) {
     let filter = std::env::var("LAKESHARED_LOG").unwrap_or_else(|_| default_filter.to_owned());
-    // A blocked supervisor would keep its server and its lease, whereas other nodes have peers that
-    // serve meanwhile.
-    let writer = if matches!(role, Some(Role::Writer | Role::Reader)) {
+    // A blocked node would keep its lease, shards or clients. A majority does without a log node.
+    let writer = if role.is_some_and(|role| role != Role::Log) {
         BoxMakeWriter::new(open_queued_stderr)
     } else {
         BoxMakeWriter::new(io::stderr)
