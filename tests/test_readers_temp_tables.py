@@ -256,15 +256,19 @@ def test_deferred_foreign_key_is_checked_at_an_earlier_lsn(writer, reader):
     assert get_value(reader, "TABLE remarks") == 1
 
 
-@pytest.mark.xfail(
-    reason="another library's utility hook sees a read-only transaction", strict=False
-)
 def test_table_is_created_from_a_query_under_a_utility_hook_like_timescaledbs(reader):
     with create_public_directory() as directory:
         path = shutil.copy(REPOSITORY_ROOT / "build/other_library.so", directory)
         reader.execute(f"LOAD '{path}'")
-    reader.execute("CREATE TEMP TABLE results AS SELECT 1")
+    reader.execute("CREATE TEMP TABLE results AS SELECT 1; ANALYZE results")
     assert get_value(reader, "TABLE results") == 1
+    for statement in [
+        "ANALYZE results, pg_class",
+        "CREATE TABLE permanent_results AS SELECT 1",
+        "CREATE TEMP TABLE locked_results AS SELECT FROM pg_class FOR UPDATE",
+    ]:
+        with pytest.raises(errors.ReadOnlySqlTransaction):
+            reader.execute(statement)
 
 
 def test_commit_under_as_of_can_use_objects_that_are_newer_than_its_lsn(writer, reader):

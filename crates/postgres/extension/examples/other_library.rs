@@ -5,7 +5,8 @@
 //! `empty_marks` has a row. Like TimescaleDB, it registers a `ColumnarScan`.
 //! Its hook for upper relations raises an error if a path of the input relation has been freed.
 //! Its SQL function scans a table with `SnapshotSelf`, as TimescaleDB scans its catalog.
-//! Like TimescaleDB's, its utility hook refuses `CREATE TABLE AS` in a read-only transaction.
+//! Like TimescaleDB's, its utility hook refuses `CREATE TABLE AS` in a read-only transaction, and
+//! `ANALYZE` during recovery.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
@@ -58,6 +59,8 @@ unsafe extern "C-unwind" fn process_utility(
     unsafe {
         if pgrx::is_a((*statement).utilityStmt, NodeTag::T_CreateTableAsStmt) {
             pg_sys::PreventCommandIfReadOnly(c"CREATE TABLE AS".as_ptr());
+        } else if pgrx::is_a((*statement).utilityStmt, NodeTag::T_VacuumStmt) {
+            pg_sys::PreventCommandDuringRecovery(c"ANALYZE".as_ptr());
         }
         pg_sys::standard_ProcessUtility(
             statement,
