@@ -23,6 +23,8 @@ That now fails with `40001`. The first fix also stayed in an `as_of` cursor's vi
 The view now returns, and does not move if an open cursor prevents it.
 
 **Cost.** For other roles than the bootstrap superuser, such a portal takes a round trip to the writer for each `FETCH`, fails with `57P03` without
-one, and can fail with `40001` after DDL on its tables.
+one, and can fail with `40001` after DDL on its tables. After each catalog change, it also compares the catalogs. Beside up to 40 DDL statements a second on an overloaded machine,
+two sessions ran 164 to 258 such cursor transactions a second, against 1,283 to 1,532 before, and none took over 0.42 s.
+Point queries, plain cursors and `REPEATABLE READ` did not change beyond the noise.
 
 **Test.** `tests/test_readers_statement_checks.py`.

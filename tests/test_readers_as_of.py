@@ -332,15 +332,26 @@ def test_cursor_on_pg_database_survives_a_refused_position_before_its_rewrite(wr
     assert query_as_of(reader, lsn, "SELECT 1") == [(1,)]
 
 
-@pytest.mark.xfail(reason="the check of the grant moves the view to the newest LSN", strict=False)
-def test_cursor_on_a_truncated_table_survives_an_unrelated_role_change(writer, reader):
+@pytest.mark.parametrize(
+    "change",
+    [
+        "CREATE ROLE unrelated_to_cursor",
+        pytest.param(
+            "ALTER ROLE CURRENT_USER CONNECTION LIMIT -1",
+            marks=pytest.mark.xfail(reason="the check of the grant moves the view", strict=False),
+        ),
+    ],
+    ids=["other", "own"],
+)
+def test_cursor_on_a_truncated_table_survives_an_unrelated_role_change(writer, reader, change):
+    writer.execute("DROP TABLE IF EXISTS truncated_ids")
     lsn = commit_change(writer, "CREATE TABLE truncated_ids AS SELECT generate_series(1, 3)")
     writer.execute("TRUNCATE truncated_ids")
     reader.execute(f"SET lakeshared.as_of = '{lsn}'")
     reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     reader.execute("DECLARE ids CURSOR FOR TABLE truncated_ids")
     assert reader.execute("FETCH ids").fetchall() == [(1,)]
-    writer.execute("CREATE ROLE unrelated_to_cursor")
+    writer.execute(change)
     reader.execute("SELECT 1")
     assert reader.execute("FETCH ids").fetchall() == [(2,)]
 

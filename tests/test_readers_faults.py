@@ -241,6 +241,8 @@ def test_as_of_cursor_survives_a_log_outage_with_a_role_that_storage_lacks(clust
         reader.execute("SET lakeshared.freshness_timeout = '3s'")
         assert reader.execute("FETCH names").fetchall() == [("first",)]
         writer.execute("BEGIN; CREATE ROLE unrelated")
+        # This change makes FETCH check the grant on `lakeshared.as_of` again.
+        writer.execute("GRANT SET ON PARAMETER work_mem TO unrelated")
         with pause_processes(list_node_pids(cluster, "storage1", "storage2")):
             writer.execute("COMMIT")
             # It waits until the reader has replayed the commit.

@@ -54,9 +54,10 @@ def test_view_that_a_fetch_has_visited_still_requires_storage(cluster, storage_l
     reader.execute(f"SET lakeshared.freshness_timeout = '2min'; SET lakeshared.as_of = '{lsn}'")
     reader.execute("BEGIN; DECLARE names CURSOR FOR TABLE events; FETCH names")
     reader.execute("SET lakeshared.freshness_timeout = '3s'; SAVEPOINT attempt")
-    change = "CREATE ROLE auditor; GRANT USAGE ON TYPE text TO PUBLIC"
+    change = """CREATE ROLE auditor; GRANT USAGE ON TYPE text TO PUBLIC;
+        GRANT SET ON PARAMETER work_mem TO auditor"""
     with stop_log_after_commit(cluster, storage_link, change):
-        # After a change of roles, FETCH checks the grant on `lakeshared.as_of` at the replay LSN.
+        # After a grant on a parameter, FETCH checks the one on `as_of` at the replay LSN.
         assert reader.execute("FETCH names").fetchall() == [("second",)]
         with suppress(errors.CannotConnectNow):
             reader.execute("RESET lakeshared.as_of")

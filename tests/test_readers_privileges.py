@@ -101,6 +101,30 @@ def test_revoked_grant_applies_to_the_next_statement(scenario, begin, revocation
         scenario.read_secret()
 
 
+@pytest.mark.parametrize(
+    "revocation",
+    [
+        "REVOKE {user}_auditors FROM {group}",
+        "GRANT {user}_auditors TO {group} WITH INHERIT FALSE",
+        "DROP OWNED BY {group}; DROP ROLE {group}",
+    ],
+)
+def test_only_a_change_of_its_memberships_interrupts_an_as_of_cursor(scenario, revocation):
+    scenario.run_on_writer("CREATE ROLE {user}_auditors ROLE {group}")
+    scenario.run_on_writer(GRANT_AS_OF + "_auditors")
+    scenario.set_as_of()
+    scenario.run_on_writer("TRUNCATE counter")
+    scenario.reader.execute("BEGIN; DECLARE counts CURSOR FOR TABLE counter")
+    scenario.run_on_writer("""CREATE ROLE {user}_other IN ROLE {group}, {user}_auditors;
+        ALTER ROLE {group} CONNECTION LIMIT 1; DROP ROLE {user}_other""")
+    assert scenario.read_secret() == [(500,)]
+    assert scenario.reader.execute("FETCH counts").fetchall() == [(0,)]
+    scenario.reader.execute("CLOSE counts")
+    scenario.run_on_writer(revocation)
+    with pytest.raises(errors.InsufficientPrivilege, match="GRANT SET ON PARAMETER"):
+        scenario.read_secret()
+
+
 def test_role_of_an_earlier_position_is_not_kept(scenario):
     scenario.run_on_writer(GRANT_AS_OF + "; REVOKE {group} FROM {user}")
     scenario.set_as_of()

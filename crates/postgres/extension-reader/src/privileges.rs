@@ -26,12 +26,13 @@ const ROLE_CACHES: [SysCacheIdentifier::Type; 3] = [
 const ROLE_PG_DATABASE_OWNER: u32 = 6171;
 
 /// A successful check of the grant on `lakeshared.as_of`.
-#[derive(Clone, Copy)]
 struct GrantApproval {
     user: Oid,
     fresh_lsn: Lsn,
     /// Membership in `pg_database_owner` follows `pg_database`, and can confer the grant.
     depends_on_database: bool,
+    /// See [`list_role_row_hashes`].
+    role_row_hashes: HashSet<(SysCacheIdentifier::Type, u32)>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,7 +43,7 @@ struct Approval {
 }
 
 thread_local! {
-    static GRANT_APPROVAL: Cell<Option<GrantApproval>> = const { Cell::new(None) };
+    static GRANT_APPROVAL: RefCell<Option<GrantApproval>> = const { RefCell::new(None) };
     /// The earlier LSN at which the current database was last found to exist.
     static DATABASE_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
     /// The last comparison in which access had not narrowed.
@@ -92,16 +93,55 @@ pub(crate) fn is_unknown_role(role: Oid) -> bool {
     unsafe { pg_sys::GetUserNameFromId(role, true).is_null() }
 }
 
-fn are_caches_equal(caches: &[SysCacheIdentifier::Type], first: Lsn, second: Lsn) -> bool {
-    view::list_invalidations(first, second).is_some_and(|messages| {
-        // SAFETY: the union consists of integers.
-        let mut cache_ids = messages.iter().map(|message| unsafe { message.id });
-        !cache_ids.any(|id| u32::try_from(id).is_ok_and(|id| caches.contains(&id)))
+/// Tells whether `is_relevant` can hold for the cache and the key's hash of a row that changed
+/// between the two LSNs.
+fn has_row_change(
+    [first, second]: [Lsn; 2],
+    is_relevant: impl Fn(SysCacheIdentifier::Type, u32) -> bool,
+) -> bool {
+    view::list_invalidations(first, second).is_none_or(|messages| {
+        // SAFETY: the union consists of integers. Only a catalog cache's message has no negative ID.
+        let mut rows = messages.iter().map(|message| unsafe { message.cc });
+        rows.any(|row| u32::try_from(row.id).is_ok_and(|cache| is_relevant(cache, row.hashValue)))
     })
 }
 
 fn are_roles_equal(first: Lsn, second: Lsn) -> bool {
-    are_caches_equal(&ROLE_CACHES, first, second)
+    !has_row_change([first, second], |cache, _| ROLE_CACHES.contains(&cache))
+}
+
+/// Returns the cache and the key's hash of the row of the current `user` and, unless it is a
+/// superuser, of its direct and indirect memberships. No other such row can revoke its privileges.
+fn list_role_row_hashes(user: Oid) -> HashSet<(SysCacheIdentifier::Type, u32)> {
+    let unused_key = pg_sys::Datum::null();
+    // SAFETY: the caller is in a transaction, and each key of both caches is an OID.
+    let compute_hash = |cache: SysCacheIdentifier::Type, keys: [Oid; 3]| unsafe {
+        let [first, second, third] = keys.map(pg_sys::Datum::from);
+        (
+            cache,
+            pg_sys::GetSysCacheHashValue(cache as c_int, first, second, third, unused_key),
+        )
+    };
+    let user_key = [user, Oid::INVALID, Oid::INVALID];
+    let mut hashes = HashSet::from_iter([compute_hash(SysCacheIdentifier::AUTHOID, user_key)]);
+    let mut members = Vec::from_iter((!is_superuser()).then_some(user));
+    let mut visited_roles = HashSet::default();
+    while let Some(member) = members.pop() {
+        // SAFETY: the list is pinned until its release. A row of `pg_auth_members` starts with its
+        // OID and the cache's key: the role, the member and the grantor.
+        unsafe {
+            let cache = SysCacheIdentifier::AUTHMEMMEMROLE as c_int;
+            let list = pg_sys::SearchSysCacheList(cache, 1, member.into(), unused_key, unused_key);
+            for &entry in (*list).members.as_slice((*list).n_members as usize) {
+                let [_, key @ ..] =
+                    *pg_sys::heap_tuple_get_struct::<[Oid; 4]>(&raw mut (*entry).tuple);
+                hashes.insert(compute_hash(SysCacheIdentifier::AUTHMEMROLEMEM, key));
+                members.extend(visited_roles.insert(key[0]).then_some(key[0]));
+            }
+            pg_sys::ReleaseCatCacheList(list);
+        }
+    }
+    hashes
 }
 
 fn get_identity() -> [Oid; 2] {
@@ -113,27 +153,33 @@ fn get_identity() -> [Oid; 2] {
 pub(crate) fn check_as_of_grant(fresh_lsn: Lsn) {
     // SAFETY: the function reads the backend's own state.
     let user = unsafe { pg_sys::GetUserId() };
-    let is_current = |approval: &GrantApproval| {
-        let database_caches = [SysCacheIdentifier::DATABASEOID];
+    let is_current = |approval: &&mut GrantApproval| {
         approval.user == user
-            && are_roles_equal(approval.fresh_lsn, fresh_lsn)
-            && (!approval.depends_on_database
-                || are_caches_equal(&database_caches, approval.fresh_lsn, fresh_lsn))
+            && !has_row_change([approval.fresh_lsn, fresh_lsn], |cache, hash| {
+                cache == SysCacheIdentifier::PARAMETERACLOID
+                    || cache == SysCacheIdentifier::DATABASEOID && approval.depends_on_database
+                    || approval.role_row_hashes.contains(&(cache, hash))
+            })
     };
-    let depends_on_database = match GRANT_APPROVAL.get().filter(is_current) {
-        Some(approval) => approval.depends_on_database,
-        None => {
-            view::move_view(fresh_lsn);
-            check_parameter_grant(settings::AS_OF_NAME, user);
-            // SAFETY: the caller is in a transaction.
-            !is_superuser()
-                && unsafe { pg_sys::has_privs_of_role(user, ROLE_PG_DATABASE_OWNER.into()) }
-        }
-    };
+    let is_renewed = GRANT_APPROVAL.with_borrow_mut(|approval| {
+        let approval = approval.as_mut().filter(is_current);
+        approval
+            .map(|approval| approval.fresh_lsn = fresh_lsn)
+            .is_some()
+    });
+    if is_renewed {
+        return;
+    }
+    view::move_view(fresh_lsn);
+    check_parameter_grant(settings::AS_OF_NAME, user);
+    // SAFETY: the caller is in a transaction.
+    let depends_on_database = !is_superuser()
+        && unsafe { pg_sys::has_privs_of_role(user, ROLE_PG_DATABASE_OWNER.into()) };
     GRANT_APPROVAL.set(Some(GrantApproval {
         user,
         fresh_lsn,
         depends_on_database,
+        role_row_hashes: list_role_row_hashes(user),
     }));
 }
 
