@@ -110,11 +110,12 @@ def test_a_skipped_local_constant_propagates_as_its_instant(cluster):
         assert connection.execute(sql).fetchall() == [(6000,)]
 
 
-@pytest.mark.xfail(reason="a SQL function plans all of its statements first", strict=False)
-def test_a_sql_function_joins_a_deleted_key_and_its_own_insert(cluster):
+@pytest.mark.parametrize("mode", ["prefer", "off"])
+@pytest.mark.parametrize("isolation_level", ["REPEATABLE READ", "SERIALIZABLE"])
+def test_a_sql_function_joins_a_deleted_key_and_its_own_insert(cluster, isolation_level, mode):
     cluster.query(LOANS_SQL.format(""))
-    with connect(cluster, "prefer") as connection:
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    with connect(cluster, mode) as connection:
+        connection.execute(f"BEGIN ISOLATION LEVEL {isolation_level}")
         connection.execute(f"""CREATE FUNCTION reopen_loan() RETURNS bigint LANGUAGE sql
             AS 'INSERT INTO loans VALUES (7); {LEFT_JOIN_SQL}'""")
         cluster.query("DELETE FROM loans WHERE id = 7")
@@ -123,7 +124,6 @@ def test_a_sql_function_joins_a_deleted_key_and_its_own_insert(cluster):
         assert rows == [(201,)]
 
 
-@pytest.mark.xfail(strict=True, reason="PostgreSQL's index assumes a monotonic conversion")
 def test_an_index_scan_finds_two_equal_times(cluster):
     with connect(cluster, "off") as connection:
         connection.execute("SET timezone = 'America/New_York'; SET enable_seqscan = off")
@@ -148,6 +148,19 @@ def test_a_snapshot_can_see_a_deleted_key_and_its_own_insert(cluster, partitions
         assert {sql: connection.execute(sql).fetchone()[0] for sql in KEY_QUERIES} == KEY_QUERIES
 
 
+def test_a_serializable_snapshot_can_see_a_deleted_key_and_its_own_insert(cluster):
+    cluster.query(LOANS_SQL.format(""))
+    with connect(cluster, "prefer") as connection:
+        for sql in KEY_QUERIES:
+            connection.execute(sql, prepare=True)
+        connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")
+        cluster.query("DELETE FROM loans WHERE id = 7")
+        connection.execute("INSERT INTO loans VALUES (7, 555, ARRAY[1000])")
+        lock_sql = "SELECT FROM pg_locks WHERE mode = 'SIReadLock' AND relation = 'loans'::regclass"
+        assert connection.execute(lock_sql).rowcount == 0
+        assert {sql: connection.execute(sql).fetchone()[0] for sql in KEY_QUERIES} == KEY_QUERIES
+
+
 def test_a_scan_after_a_write_evaluates_no_index_expression(cluster):
     cluster.query(LOANS_SQL.format(""))
     cluster.query("""
@@ -162,19 +175,49 @@ def test_a_scan_after_a_write_evaluates_no_index_expression(cluster):
         assert "Snapshot LSN" in scan
 
 
-def test_the_actions_of_a_rule_can_see_two_rows_with_one_key(cluster):
+def create_replacing_rule(cluster, later_action):
+    """A row of `requests` replaces loan 7, which another transaction deletes after the snapshot."""
     cluster.query(LOANS_SQL.format(""))
-    cluster.query("""
-        CREATE EXTENSION dblink;
+    cluster.query(f"""
+        CREATE EXTENSION IF NOT EXISTS dblink;
+        DROP TABLE IF EXISTS requests;
         CREATE TABLE requests (dsn text);
         CREATE RULE replace_loan AS ON INSERT TO requests DO INSTEAD (
-            INSERT INTO loans
-                SELECT 7, length(dblink_exec(NEW.dsn, 'DELETE FROM loans WHERE id = 7'));
-            SELECT count(*) FROM (SELECT DISTINCT id, balance FROM loans) s)""")
+            INSERT INTO loans SELECT 7,
+                length(dblink_exec(NEW.dsn, 'DELETE FROM loans WHERE id = 7')), ARRAY[1000];
+            {later_action})""")
+
+
+def insert_request(connection):
+    dsn = psycopg.conninfo.make_conninfo(connection.info.dsn, password=connection.info.password)
+    sql = psycopg.sql.SQL("INSERT INTO requests VALUES ({})").format(dsn)
+    return connection.execute(sql).fetchall()
+
+
+@pytest.mark.parametrize("mode", ["prefer", "off"])
+@pytest.mark.parametrize("isolation_level", ["READ COMMITTED", "REPEATABLE READ"])
+def test_the_actions_of_a_rule_can_see_two_rows_with_one_key(cluster, isolation_level, mode):
+    for sql, expected_value in KEY_QUERIES.items():
+        create_replacing_rule(cluster, sql)
+        with connect(cluster, mode) as connection:
+            connection.execute(f"BEGIN ISOLATION LEVEL {isolation_level}")
+            assert insert_request(connection) == [(expected_value,)], sql
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) FROM (SELECT DISTINCT id, balance FROM loans) s",
+        pytest.param(LEFT_JOIN_SQL, marks=pytest.mark.xfail(reason="its plan relies on the key")),
+    ],
+    ids=["distinct", "join"],
+)
+def test_a_stable_function_in_a_rule_can_see_two_rows_with_one_key(cluster, sql):
+    cluster.query(f"""CREATE OR REPLACE FUNCTION count_loans() RETURNS bigint STABLE
+        LANGUAGE plpgsql AS 'BEGIN RETURN ({sql}); END'""")
+    create_replacing_rule(cluster, "SELECT count_loans()")
     with connect(cluster, "prefer") as connection:
-        dsn = psycopg.conninfo.make_conninfo(connection.info.dsn, password=connection.info.password)
-        sql = psycopg.sql.SQL("INSERT INTO requests VALUES ({})").format(dsn)
-        assert connection.execute(sql).fetchall() == [(3001,)]
+        assert insert_request(connection) == [(KEY_QUERIES[sql],)]
 
 
 @pytest.mark.parametrize("mode", ["off", "prefer"])
