@@ -130,18 +130,31 @@ def test_an_excluded_row_raises_no_error(session, template):
     assert_rows_of_pages(session, template.format("divisor"), template.format("1"))
 
 
-@pytest.mark.parametrize(
-    "table",
-    ["loans", pytest.param("dealers", marks=pytest.mark.xfail(reason="its key is not unique"))],
-)
-def test_a_skipped_exists_raises_no_error_of_its_condition(session, table):
-    sql = f"""SELECT count(*) FROM loans l WHERE id BETWEEN 9900 AND 10100 AND (divisor = 0
-        OR EXISTS (SELECT FROM {table} o
-            WHERE o.id = l.dealer_id AND o.id / l.divisor > l.balance))"""
+SKIPPED_EXISTS_SQL = """SELECT {} FROM loans l WHERE {} AND (divisor = 0 OR EXISTS (
+    SELECT FROM {} o WHERE o.id = l.dealer_id AND o.id / l.divisor > l.balance))"""
+
+
+def test_a_skipped_exists_raises_no_error_of_its_condition(session):
+    sql = SKIPPED_EXISTS_SQL.format("count(*)", "id BETWEEN 9900 AND 10100", "loans")
     assert_rows_of_pages(session, sql)
 
 
-@pytest.mark.xfail(reason="the first request does not mask the inputs of a full join", strict=False)
+@pytest.mark.parametrize(
+    ("output", "condition"),
+    [
+        ("count(*)", "id BETWEEN 9900 AND 10100"),
+        pytest.param("id", "true", marks=pytest.mark.xfail(reason="its error follows other rows")),
+    ],
+)
+def test_a_skipped_exists_without_a_unique_key_raises_no_error(session, output, condition):
+    sql = SKIPPED_EXISTS_SQL.format(output, condition, "dealers")
+    actual = get_outcome(session, sql, set())
+    assert actual.message == ""
+    assert list_columnar_scans(session, sql)
+    session.execute("SET lakeshared.columnar = off")
+    assert actual == get_outcome(session, sql, set())
+
+
 def test_a_late_unmatched_row_of_a_full_join_can_be_excluded(session):
     template = """SELECT l.id FROM (SELECT * FROM loans WHERE (id - 1) / {} >= 0) l
         FULL JOIN dealers d ON d.id = l.id WHERE coalesce(l.id, 0) % 50 = 7"""
@@ -158,6 +171,13 @@ def test_a_row_with_two_failing_pairs_is_not_counted_twice(session, divisor):
     outcome = get_outcome(session, sql.format(f"({divisor})"), set())
     expected = get_outcome(session, sql.format(f"nullif({divisor}, 0)"), set())
     assert outcome == expected or outcome.sqlstate == "22012"
+
+
+def test_a_table_function_can_be_a_local_input(session):
+    sql = """SELECT count(*) FROM loans JOIN XMLTABLE('/ids/id'
+        PASSING '<ids><id>3</id><id>4</id></ids>' COLUMNS id int PATH '.') d ON d.id = dealer_id"""
+    [scan] = assert_rows_of_pages(session, sql)
+    assert "InitPlan" in scan["Relations"]
 
 
 def test_a_row_that_the_transaction_deleted_needs_no_constant(session):

@@ -2,9 +2,11 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from harness.cluster import wait_until
+from harness.differential.compare import list_columnar_scans
 
 ROW_COUNT = 400_000
 SETUP_SQL = f"""
@@ -70,10 +72,43 @@ def test_an_update_reads_only_the_needed_rows_of_a_cte(cluster, condition):
         assert session.execute(sql).rowcount == 1
 
 
-@pytest.mark.xfail(reason="only LIMIT and EXISTS prevent spooling", strict=False)
 def test_an_update_reads_only_the_needed_rows_of_a_cte_below_any(cluster):
     with cluster.connect(columnar="prefer") as session, session.transaction(force_rollback=True):
         session.execute("SET temp_file_limit = '1MB'")
         sql = """WITH batch AS MATERIALIZED (SELECT loan_id, memo FROM payments)
             UPDATE loans SET balance = 0 WHERE id = 1 AND 0 < ANY (SELECT loan_id FROM batch)"""
         assert session.execute(sql).rowcount == 1
+
+
+# The filter fails for one row, after the first ten of any order by address.
+FAILING_ROWS_SQL = "SELECT loan_id, memo FROM payments WHERE amount / (loan_id - 500) < 100"
+PARTIAL_READS = [
+    "0 < ANY (SELECT loan_id FROM batch)",
+    "NOT 0 > ALL (SELECT loan_id FROM batch)",
+    "EXISTS (TABLE batch)",
+    "EXISTS (SELECT FROM batch WHERE loan_id > loans.id)",
+    "id IN (SELECT loan_id FROM batch LIMIT 10)",
+    "id IN (SELECT n FROM (SELECT row_number() OVER () n, memo FROM batch) s WHERE n <= 10)",
+    f"""id IN (SELECT length(memo) / 96 FROM (SELECT row_number() OVER () n, memo
+        FROM ({FAILING_ROWS_SQL}) failing_rows) s WHERE n <= 10)""",
+]
+
+
+@pytest.mark.parametrize("condition", PARTIAL_READS)
+@pytest.mark.parametrize("command", ["UPDATE loans SET balance = 0", "SELECT FROM loans"])
+def test_an_unread_row_is_not_spooled_and_raises_no_error(cluster, command, condition):
+    sql = f"WITH batch AS MATERIALIZED ({FAILING_ROWS_SQL}) {command} WHERE id = 1 AND {condition}"
+    with cluster.connect(columnar="prefer") as session, session.transaction(force_rollback=True):
+        session.execute("SET temp_file_limit = '1MB'")
+        assert session.execute(sql).rowcount == 1
+        scans = list_columnar_scans(session, sql)
+        assert any("payments" in str(scan) and "Snapshot LSN" in scan for scan in scans)
+
+
+def test_a_cursor_over_a_cte_raises_an_error_at_its_row(cluster):
+    with cluster.connect(columnar="prefer") as session, session.transaction(force_rollback=True):
+        session.execute(f"""DECLARE batch_cursor CURSOR FOR
+            WITH batch AS MATERIALIZED ({FAILING_ROWS_SQL}) SELECT loan_id FROM batch""")
+        assert session.execute("FETCH 499 FROM batch_cursor").rowcount == 499
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            session.execute("FETCH 1 FROM batch_cursor")

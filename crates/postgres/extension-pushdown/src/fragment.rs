@@ -95,8 +95,8 @@ pub struct Fragment {
     pub harmless_parameter_ids: Vec<i32>,
     /// The rows that the query is expected to read: 0 for all, a fraction below 1, or else a count.
     pub tuple_fraction: f64,
-    /// Whether a `LIMIT` or `EXISTS` at any query level can leave rows unread.
-    pub may_be_read_partly: bool,
+    /// Whether the statement is planned for a cursor.
+    pub is_in_cursor: bool,
     /// What was not pushed down, and why.
     pub notes: Vec<String>,
 }
@@ -123,7 +123,7 @@ impl Fragment {
             runtime_constants: Vec::new(),
             harmless_parameter_ids: Vec::new(),
             tuple_fraction: 0.0,
-            may_be_read_partly: false,
+            is_in_cursor: false,
             notes: Vec::new(),
         }
     }

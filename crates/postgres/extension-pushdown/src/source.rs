@@ -100,6 +100,9 @@ pub fn build_column_names(prefix: &str, count: usize) -> Vec<CString> {
     (1..=count).map(build_name).collect()
 }
 
+/// The alias of the minimum and the maximum that replace the rows of an existence test.
+pub const EXTREMES_ALIAS: &str = "extremes";
+
 /// A subquery, a CTE or a `UNION ALL`. Each branch has range indexes of its own.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SubquerySource {
@@ -227,6 +230,15 @@ impl Source {
     pub fn has_default_outputs(&self) -> bool {
         matches!(&self.input, Input::Subquery(subquery)
             if !subquery.branches[0].default_outputs.is_empty())
+    }
+
+    /// Returns whether any query level has a subquery with [`EXTREMES_ALIAS`].
+    pub fn has_extremes(&self) -> bool {
+        let mut is_found = false;
+        self.walk(&mut |source| {
+            is_found |= matches!(&source.input, Input::Subquery(subquery) if subquery.alias == EXTREMES_ALIAS);
+        });
+        is_found || (self.list_branches().iter()).any(|branch| branch.source.has_extremes())
     }
 
     /// Returns the table or subquery at the bottom of the probe sides.

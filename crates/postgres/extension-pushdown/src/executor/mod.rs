@@ -10,6 +10,7 @@ mod hidden_rows;
 mod join_guards;
 mod local_input;
 mod packed_values;
+mod partial_reads;
 mod replay;
 mod row_order;
 mod row_stream;

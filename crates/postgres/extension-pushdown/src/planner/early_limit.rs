@@ -10,7 +10,7 @@ use super::path::{get_cheapest_path, list_paths};
 use super::path_tree::contains_custom_path;
 use super::replan::{has_second_plan, request_row_plan};
 use super::{Rel, Root, list_base_relations, list_enclosing_levels};
-use crate::nodes::{Expr, Pointer, build_list, read_cells, read_integers};
+use crate::nodes::{Expr, Pointer, build_list, read_integers};
 use crate::settings::STARTUP_COST;
 
 const MAX_LIMIT: usize = 100;
@@ -33,37 +33,6 @@ pub fn keep_streaming_paths(root: Root, rel: Rel) {
             }
         }
     }
-}
-
-/// Returns whether a `LIMIT` or `EXISTS` can leave rows of `root` unread.
-pub fn may_be_read_partly(root: Root) -> bool {
-    list_enclosing_levels(root).any(|level| {
-        let level = level.read();
-        // SAFETY: `parse` is the query, and `cte_plan_ids` has an ID for each CTE that has been planned.
-        unsafe {
-            // A CTE is planned for all of its rows, before the queries that read it.
-            let is_planning_cte =
-                read_integers(level.cte_plan_ids).len() < read_cells((*level.parse).cteList).len();
-            level.tuple_fraction > 0.0
-                || (is_planning_cte && has_limit_or_exists(Expr::new(level.parse)))
-        }
-    })
-}
-
-fn has_limit_or_exists(node: Expr) -> bool {
-    // SAFETY: The tag identifies the type of the node.
-    let is_match = unsafe {
-        pg_sys::check_stack_depth();
-        match node.get_tag() {
-            NodeTag::T_Query => !(*node.as_ptr::<pg_sys::Query>()).limitCount.is_null(),
-            NodeTag::T_SubLink => {
-                (*node.as_ptr::<pg_sys::SubLink>()).subLinkType
-                    == pg_sys::SubLinkType::EXISTS_SUBLINK
-            }
-            _ => false,
-        }
-    };
-    is_match || (node.list_query_children().into_iter()).any(has_limit_or_exists)
 }
 
 /// `rel` is the final relation of `root`.

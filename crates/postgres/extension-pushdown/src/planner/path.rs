@@ -390,7 +390,7 @@ unsafe extern "C-unwind" fn create_scan_plan(
     let specification = specification.expect("a columnar path has a specification");
     let mut fragment = specification.fragment.clone();
     fragment.tuple_fraction = root.read().tuple_fraction;
-    fragment.may_be_read_partly = super::early_limit::may_be_read_partly(root);
+    fragment.is_in_cursor = !super::CURSOR_QUERY.get().is_null();
     copy_init_plan_list(root);
     super::init_plans::adopt_init_plans(root, &fragment);
     fragment.harmless_parameter_ids = list_harmless_parameters(root, &fragment.runtime_constants);

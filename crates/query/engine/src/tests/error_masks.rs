@@ -195,25 +195,11 @@ fn the_sorted_rows_before_an_error_start_the_result_for_any_value() {
     assert!(resumed_count * 20 > seed_count, "{resumed_count}");
 }
 
-fn has_full_join(plan: &Plan) -> bool {
-    matches!(
-        plan,
-        Plan::HashJoin {
-            kind: lakeshared_plan::JoinKind::Full,
-            ..
-        }
-    ) || plan.list_inputs().into_iter().any(has_full_join)
-}
-
 #[test]
 fn an_unmasked_error_precedes_the_first_row() {
     // A join without keys raises a missing value directly, since the scan can resume after that.
     for seed in (0..count_seeds()).step_by(2) {
         let (generator, [plan, ..]) = generate_faulty_plans(seed);
-        // The first pass of a full join can skip the probe rows without a match.
-        if has_full_join(&plan) {
-            continue;
-        }
         let masked = mask_errors(&plan, MaskScope::StreamingOperators, CURSOR).unwrap();
         let (context, mut batch_count) = (create_context(usize::MAX), 0);
         let result = run_with_sink(&masked.plan, &generator.tables, 2, &context, &mut |_| {

@@ -1,6 +1,8 @@
 //! Joins. A pair whose condition fails may be a match, and a key that fails may match any row.
 
-use super::rows::{MaskedRows, catch_error, coalesce_errors, ignore_error, pass_on_error};
+use super::rows::{
+    MaskedRows, build_raising_condition, catch_error, coalesce_errors, ignore_error, pass_on_error,
+};
 use super::{Exclusion, MaskScope, build_absent_error};
 use crate::AggregateFunction::Min;
 use crate::Expression::{self, Column};
@@ -63,6 +65,34 @@ impl MaskScope {
             }
             _ => self.mask_matches(*kind, probe, build, conditions, is_unique),
         })
+    }
+
+    /// `plan` is a full join. It tests all pairs before its first row, but can skip the probe rows
+    /// without a match. So a pair raises the row error of its probe row, and other rows pass it on.
+    pub(super) fn mask_unmatched_probe_rows(self, plan: &Plan) -> Option<MaskedRows> {
+        let Plan::HashJoin {
+            probe,
+            build,
+            keys,
+            conditions,
+            ..
+        } = plan
+        else {
+            unreachable!("the caller passes a join")
+        };
+        let rows = self.mask_plan(probe, Exclusion::Join)?;
+        if !rows.has_errors() {
+            return Some(MaskedRows::new(plan.clone()));
+        }
+        let (probe_keys, build_keys): (Vec<_>, Vec<_>) = keys.iter().cloned().unzip();
+        // Only columns are NULL for a build row without a match.
+        let probe = Side::new(rows.project_columns(), &probe_keys);
+        let build = Side::from_unmasked_plan(build, build_keys);
+        Some(join_sides(Full, probe, &build, |pairs| {
+            let mut tests = pairs.read_all(conditions);
+            tests.extend(pairs.row_error.clone().map(build_raising_condition));
+            tests
+        }))
     }
 
     /// Returns the rows of a left join, and then the build rows without a match.

@@ -10,7 +10,7 @@ mod rows;
 
 use self::rows::{MaskedRows, catch_error, coalesce_errors, ignore_error, pass_on_error};
 use crate::Expression::{self, Column};
-use crate::{DataType, Plan, Unnest};
+use crate::{DataType, JoinKind, Plan, Unnest};
 
 /// The operators that [`mask_errors`] rewrites.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +72,14 @@ pub fn mask_errors(plan: &Plan, scope: MaskScope, consumer: RowConsumer) -> Opti
     })
 }
 
+/// Returns whether a mask of `plan` can raise the error of an `EXISTS` whose result no expression
+/// reads. Its join repeats a probe row for each failing pair, which makes that a row error.
+pub fn may_raise_unread_error(plan: &Plan) -> bool {
+    let is_affected = matches!(plan, Plan::HashJoin { kind: JoinKind::Mark, build, keys, conditions, .. }
+        if !conditions.is_empty() && !build.is_unique_key(keys.iter().map(|(_, key)| key)));
+    is_affected || plan.list_inputs().into_iter().any(may_raise_unread_error)
+}
+
 impl MaskScope {
     /// With `Exclusion::None`, the result has no row error.
     fn mask_plan(self, plan: &Plan, exclusion: Exclusion) -> Option<MaskedRows> {
@@ -86,6 +94,12 @@ impl MaskScope {
             Plan::Append(inputs) => MaskedRows::concatenate(Option::from_iter(
                 inputs.iter().map(|input| self.mask_plan(input, exclusion)),
             )?),
+            Plan::HashJoin {
+                kind: JoinKind::Full,
+                ..
+            } if self == MaskScope::StreamingOperators && exclusion != Exclusion::None => {
+                self.mask_unmatched_probe_rows(plan)?
+            }
             // It has evaluated all pairs of rows once before its first row.
             Plan::HashJoin { kind, .. }
                 if self == MaskScope::StreamingOperators && !kind.is_streaming() =>

@@ -37,6 +37,11 @@ pub fn pass_on_error(condition: &Expression) -> Expression {
     }
 }
 
+/// Returns a condition that is true if `error` is NULL, and otherwise raises it.
+pub fn build_raising_condition(error: Expression) -> Expression {
+    ErrorFunction::Raise.build_call(vec![Expression::from_boolean(true), error])
+}
+
 impl Expression {
     /// Removes the mask of a condition. Where the result does not fail, it is true exactly if `self` is.
     pub fn strip_mask(&self) -> &Expression {
@@ -170,8 +175,7 @@ impl MaskedRows {
 
     pub fn raise_row_error(mut self) -> MaskedRows {
         if let Some(error) = self.row_error.take() {
-            let test = ErrorFunction::Raise.build_call(vec![Expression::from_boolean(true), error]);
-            self.plan = self.plan.add_filter(vec![test]);
+            self.plan = self.plan.add_filter(vec![build_raising_condition(error)]);
         }
         self
     }

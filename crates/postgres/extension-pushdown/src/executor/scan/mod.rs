@@ -17,6 +17,7 @@ use super::constants::RuntimeConstant;
 use super::hidden_rows::has_row_security;
 use super::join_guards::JoinGuards;
 use super::local_input::LocalInputs;
+use super::partial_reads::ReadExtent;
 use super::row_order::EXEC_FLAG_CALLER_SNAPSHOT;
 use super::row_stream::RowStream;
 use super::rows::OutputLayout;
@@ -50,6 +51,8 @@ pub struct ColumnarScan {
     attempts: Attempts,
     /// Whether the order of the rows can affect the values that the statement computes.
     pub is_order_visible: bool,
+    /// A scan of an EvalPlanQual recheck keeps the initial `Partial`.
+    pub read_extent: ReadExtent,
     /// The number of starts that have returned. Each but the first is a rescan.
     pub start_count: u64,
     /// One for each output of the fragment.
@@ -116,6 +119,7 @@ impl ColumnarScan {
                 node,
                 attempts: Attempts::default(),
                 is_order_visible: true,
+                read_extent: ReadExtent::Partial,
                 fragment,
                 row_plan,
                 runtime_constants,

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use lakeshared_plan::{
     CacheUse, MEMORY_LIMIT_REASON, MISSING_VALUE_SQLSTATE, MaskScope, Plan, Query, RowConsumer,
-    RowOrder, ScanError, UNMASKABLE_SQLSTATE, mask_errors,
+    RowOrder, ScanError, UNMASKABLE_SQLSTATE, mask_errors, may_raise_unread_error,
 };
 use lakeshared_types::Lsn;
 use pgrx::PgMemoryContexts;
@@ -16,6 +16,7 @@ use crate::error_text::build_error_data;
 use crate::executor::activity::count_table_reads;
 use crate::executor::constants::RuntimeConstant;
 use crate::executor::hidden_rows::may_test_toasted_value;
+use crate::executor::partial_reads::ReadExtent;
 use crate::executor::replay::Recording;
 use crate::executor::row_stream::RowStream;
 use crate::executor::saved_settings::SavedSettings;
@@ -61,6 +62,8 @@ pub struct Attempts {
     /// A constant that the last request lacked.
     pub missing_index: Option<usize>,
     masks_all_operators: bool,
+    /// Whether the last request can fail for a row of a subquery that PostgreSQL does not read.
+    may_raise_unread_error: bool,
     /// The request that returned the first row, if it was sorted so that another one can resume it.
     first_request: Option<SortedRequest>,
 }
@@ -184,6 +187,7 @@ impl ColumnarScan {
                     .any(combines_rows)
         }
         !sqlstate.starts_with(DATA_EXCEPTION_CLASS)
+            || self.attempts.may_raise_unread_error
             || (OVERFLOW_SQLSTATES.contains(&sqlstate) && combines_rows(&self.fragment))
     }
 
@@ -381,10 +385,18 @@ impl ColumnarScan {
 
     fn start_stream(&mut self, lsn: Lsn, mut plan: Plan) -> Result<(), ScanError> {
         let may_resume = self.prepare_resumption(&plan)?;
+        // Extremes need all rows, where PostgreSQL stops at the first match.
+        self.attempts.may_raise_unread_error =
+            may_raise_unread_error(&plan) || self.fragment.source.has_extremes();
         let (attempts, fragment) = (&self.attempts, &self.fragment);
         let consumer = RowConsumer {
             has_filter: !self.node.read().ss.ps.qual.is_null(),
-            can_stop_early: fragment.tuple_fraction > 0.0,
+            can_stop_early: fragment.tuple_fraction > 0.0
+                || match self.read_extent {
+                    ReadExtent::Complete => false,
+                    ReadExtent::ClientControlled => fragment.is_in_cursor,
+                    ReadExtent::Partial => true,
+                },
         };
         let scope = match attempts.masks_all_operators {
             true => Some(MaskScope::AllOperators),
@@ -434,7 +446,7 @@ impl ColumnarScan {
             event,
             fragment,
             fragment.is_modification_input
-                || (self.is_in_modification() && !fragment.may_be_read_partly),
+                || (self.is_in_modification() && self.read_extent != ReadExtent::Partial),
             error_column,
             attempts.returned_row_count,
         )?;

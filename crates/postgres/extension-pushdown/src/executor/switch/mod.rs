@@ -30,6 +30,7 @@ pub use self::invalidation::{
     get_invalidation_count, hash_parser_settings, record_planning_invalidations,
 };
 use self::row_buffer::RowBuffer;
+use super::partial_reads::assign_read_extents;
 use super::row_order::{SCAN_COUNT, has_caller_snapshot, relax_row_order};
 use super::snapshot::get_scan_lsn;
 use crate::nodes::{Pointer, read_list};
@@ -119,6 +120,7 @@ unsafe extern "C-unwind" fn start_executor(execution: *mut QueryDesc, flags: c_i
         hook.unwrap_or(unguarded::standard_ExecutorStart)(execution, flags);
         if SCAN_COUNT.get() != earlier_scan_count {
             run_guarded(|| relax_row_order(Pointer::new(execution)));
+            run_guarded(|| assign_read_extents(Pointer::new(execution)));
         }
         if has_attached_query(Pointer::new(execution)) {
             run_guarded(|| create_switch_memory(Pointer::new(execution)));

@@ -14,7 +14,9 @@ use crate::nodes::{Expr, insert_unique};
 use crate::planner::Root;
 use crate::planner::join_order::optimize_fragment;
 use crate::planner::table_cost::read_statistics;
-use crate::source::{Condition, Source, SubquerySource, build_column_names, is_subset};
+use crate::source::{
+    Condition, EXTREMES_ALIAS, Source, SubquerySource, build_column_names, is_subset,
+};
 use crate::translate::{check_fragment, get_comparison_operator};
 
 /// Grouping pays if a row of each side is expected to meet this many rows of the other.
@@ -138,7 +140,7 @@ pub fn reduce_to_extremes(
     };
     let subquery = SubquerySource {
         range_index,
-        alias: "extremes".to_owned(),
+        alias: EXTREMES_ALIAS.to_owned(),
         column_names: key_names
             .chain([c"min", c"max", c"mark"].map(Into::into))
             .collect(),

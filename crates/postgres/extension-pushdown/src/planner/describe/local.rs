@@ -101,6 +101,7 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
             pg_sys::NodeTag::T_List => node.contains(|node| {
                 is_user_function_call(node) || node.get_tag() == pg_sys::NodeTag::T_CoerceViaIO
             }),
+            pg_sys::NodeTag::T_TableFunc => true,
             pg_sys::NodeTag::T_TableSampleClause => node
                 .list_children()
                 .into_iter()
