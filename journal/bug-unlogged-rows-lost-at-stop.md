@@ -35,7 +35,7 @@ Releasing the waiters as if their WAL were durable was rejected, because a subsc
   machine needs an operator; if it does not, the rows are lost. No record helps, because both cases have the same history up to the node's silence.
 - A multixact record of an unconfirmed stop reaches no log node that votes in the next election. The next writer would assign that ID again, and it can stand for a committed update.
   The tables are then empty, and the writer logs why.
-- During an unconfirmed stop, a backend waits for a lightweight lock that a process holds while it waits for the log, or waits for the log with a locked unlogged page (no test).
+- During an unconfirmed stop, a backend waits for a lightweight lock that a process holds while it waits for the log, or waits for the log with a locked unlogged page.
   It could be in the middle of a change, so the stop ends at its deadline, as a crash.
 
 **Cost.** A stop reads the unlogged relations twice. During an outage of the object store, SIGTERM does not end a writer that has unlogged relations and a standby.
@@ -43,4 +43,4 @@ If only that node cannot upload after its shutdown, no writer serves until it ca
 A stop without a log majority lasts half of its timeout, and loses the statistics. A writer's first campaign waits for one exchange of statuses, and a start after a crash lists `writer/` once.
 None of these was measured.
 
-**Test.** `tests/test_interrupted_stops.py`, whose two expected failures show the first two open cases, and `only_a_writer_that_lacks_storage_resigns_by_a_clean_stop` in the lease's simulation.
+**Test.** `tests/test_interrupted_stops.py`, whose expected failures show the open cases, and `only_a_writer_that_lacks_storage_resigns_by_a_clean_stop` in the lease's simulation.

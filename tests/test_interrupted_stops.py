@@ -270,6 +270,25 @@ def test_stop_whose_multixact_reaches_no_log_node_keeps_unlogged_rows(start_clus
     assert cluster.query("DELETE FROM sessions RETURNING 1") == 1000 * [(1,)]
 
 
+@pytest.mark.xfail(reason="the backend could be changing a page", raises=AssertionError)
+def test_stop_while_a_backend_waits_for_a_lightweight_lock_keeps_unlogged_rows(start_cluster):
+    cluster = start_cluster(
+        FAST_STORE, "--config=log.lease=6s", "--config=writer.shutdown_timeout=8s"
+    )
+    cluster.query(CREATE_SESSIONS)
+    with ExitStack() as stack:
+        observer, *sessions = (stack.enter_context(closing(cluster.connect())) for _ in range(3))
+        wait_for_wait_event(observer, sessions[0].info.backend_pid, "ClientRead")
+        with pause_processes([cluster.get_node(name).pid for name in LOG_NAMES[:2]]):
+            for session, wait_event in zip(sessions, ["SyncRep", "AutoFile"], strict=True):
+                session.pgconn.send_query(b"ALTER SYSTEM SET work_mem = '5MB'")
+                wait_for_wait_event(observer, session.info.backend_pid, wait_event)
+            cluster.kill_nodes(*LOG_NAMES[:2])
+    cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    assert cluster.query(COUNT_SESSIONS) == [(1000,)]
+
+
 def test_standby_waits_for_an_upload_that_outlasts_the_stop(start_cluster):
     cluster = start_with_standby(start_cluster, "--config=writer.shutdown_timeout=8s")
     cluster.run_local_command("stop", "writer1")

@@ -143,6 +143,23 @@ def test_stop_with_full_log_disks_keeps_unlogged_rows(start_cluster):
         assert query_when_available(cluster, "TABLE sessions") == [(1,)]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+@pytest.mark.xfail(reason="the removal is logged after the record that the nodes refuse")
+def test_slot_is_dropped_without_a_restart_after_log_disks_refused_a_record(start_cluster):
+    cluster = start_cluster(
+        FAST_STORE,
+        "--standby-writers=1",
+        "--config=log.segment_bytes=1048576",
+        "--config=log.lease=4s",
+    )
+    cluster.kill_nodes("writer2")
+    query_when_available(cluster, "SELECT pg_create_physical_replication_slot('idle', true)")
+    with mount_small_log_disks(cluster) as directories:
+        query_when_available(cluster, "SELECT pg_current_xact_id()")
+        overflow_log_disks(cluster, directories)
+        cluster.query("SELECT pg_drop_replication_slot('idle')")
+
+
 def test_switches_pruning_and_large_old_rows_leave_the_reserve_of_the_log(start_cluster):
     cluster = start_cluster(
         FAST_STORE,
