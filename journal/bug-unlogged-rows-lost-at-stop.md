@@ -27,6 +27,7 @@ Letting the standby take over in (3) was rejected: it restores service by losing
 Two obstacles had ruled out saving files without the log. A backend cannot exit while its commit is undecided, but it need not: only the streamer ends that wait, so the streamer can write
 the buffers and end the server. And the end of the log is unknown, but any end will do: visibility follows from the commit log, no hint bit is set before a commit is visible, and XIDs
 are reserved in the log before they are used. Relation files that the final log does not know are skipped. Only multixacts need their records.
+A client's backend that waits for the lock of such a waiter starts to wait for the log itself, unless it is in a critical section.
 Releasing the waiters as if their WAL were durable was rejected, because a subscription would confirm that position to its publisher.
 
 **Not fixed.**
@@ -35,12 +36,12 @@ Releasing the waiters as if their WAL were durable was rejected, because a subsc
   machine needs an operator; if it does not, the rows are lost. No record helps, because both cases have the same history up to the node's silence.
 - A multixact record of an unconfirmed stop reaches no log node that votes in the next election. The next writer would assign that ID again, and it can stand for a committed update.
   The tables are then empty, and the writer logs why.
-- During an unconfirmed stop, a backend waits for a lightweight lock that a process holds while it waits for the log, or waits for the log with a locked unlogged page.
-  It could be in the middle of a change, so the stop ends at its deadline, as a crash.
+- During an unconfirmed stop, a backend is blocked while it has locked an unlogged page exclusively, or a background worker waits for a lightweight lock.
+  Neither occurred in 26 stops under load, and there is no test. The process could be in the middle of a change, so the stop ends at its deadline, as a crash.
 
 **Cost.** A stop reads the unlogged relations twice. During an outage of the object store, SIGTERM does not end a writer that has unlogged relations and a standby.
 If only that node cannot upload after its shutdown, no writer serves until it can, or is killed. A resignation for lack of storage takes as long as a switchover.
 A stop without a log majority lasts half of its timeout, and loses the statistics. A writer's first campaign waits for one exchange of statuses, and a start after a crash lists `writer/` once.
 None of these was measured.
 
-**Test.** `tests/test_interrupted_stops.py`, whose expected failures show the open cases, and `only_a_writer_that_lacks_storage_resigns_by_a_clean_stop` in the lease's simulation.
+**Test.** `tests/test_interrupted_stops.py`, whose expected failures show the first two open cases, and `only_a_writer_that_lacks_storage_resigns_by_a_clean_stop` in the lease's simulation.

@@ -270,11 +270,8 @@ def test_stop_whose_multixact_reaches_no_log_node_keeps_unlogged_rows(start_clus
     assert cluster.query("DELETE FROM sessions RETURNING 1") == 1000 * [(1,)]
 
 
-@pytest.mark.xfail(reason="the backend could be changing a page", raises=AssertionError)
 def test_stop_while_a_backend_waits_for_a_lightweight_lock_keeps_unlogged_rows(start_cluster):
-    cluster = start_cluster(
-        FAST_STORE, "--config=log.lease=6s", "--config=writer.shutdown_timeout=8s"
-    )
+    cluster = start_cluster(*LOG_OUTAGE_OPTIONS)
     cluster.query(CREATE_SESSIONS)
     with ExitStack() as stack:
         observer, *sessions = (stack.enter_context(closing(cluster.connect())) for _ in range(3))

@@ -10,6 +10,7 @@ use pgrx::pg_sys::{self, PG_WAIT_BUFFERPIN, PG_WAIT_IPC, PG_WAIT_LOCK, PG_WAIT_L
 use crate::cancellation::restore_cancellation;
 use crate::ffi::can_process_interrupts;
 use crate::lease::{MajorityWait, raise_majority_error};
+use crate::unconfirmed_stop::wait_at_stop_barrier;
 use crate::wait::disconnect_client;
 
 const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
@@ -29,6 +30,9 @@ pub(crate) extern "C" fn check_wait(wait_event: u32, is_first_call: bool) {
     }
     if wait_event & WAIT_CLASS_MASK == PG_WAIT_LOCK {
         restore_cancellation();
+    }
+    if is_lock_or_flush_wait(wait_event) {
+        wait_at_stop_barrier();
     }
     if !has_timed_out() {
         return;

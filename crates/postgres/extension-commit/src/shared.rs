@@ -52,6 +52,8 @@ pub(crate) struct Positions {
     pub(crate) write_limit_lsn: Padded<AtomicU64>,
     /// The part of `write_limit_lsn` that protects the log's reserve.
     pub(crate) log_limit_lsn: Padded<AtomicU64>,
+    /// Zero until a shutdown attempts an unconfirmed stop. Blocked backends then wait for this LSN.
+    pub(crate) stop_barrier_lsn: AtomicU64,
     /// Earlier XIDs belong to earlier writers.
     pub(crate) first_xid: Padded<AtomicU32>,
     /// No later writer assigns this full XID or a lower one.

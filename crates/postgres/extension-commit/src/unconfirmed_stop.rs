@@ -14,8 +14,9 @@ use pgrx::prelude::*;
 
 use crate::ffi::exit_as_crash;
 use crate::lease::{is_log_stalled, read_leased_visible_lsn};
-use crate::shared::{Shared, get_process_number};
+use crate::shared::{Shared, get_process_number, get_shared};
 use crate::slot::SlotState;
+use crate::wait::wait_for_flush;
 use crate::wal_reader;
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,6 +47,8 @@ impl ShutdownMonitor {
             return Ok(());
         }
         self.next_attempt_time = Instant::now() + ATTEMPT_INTERVAL;
+        let positions = shared.positions;
+        (positions.stop_barrier_lsn).store(positions.streamed_lsn.load(SeqCst), SeqCst);
         let waits_for_log = |number: usize| {
             matches!(
                 shared.wait_slots[number].get_state(),
@@ -58,7 +61,7 @@ impl ShutdownMonitor {
         let end_lsn = wal_reader::wait_for_inserted_lsn();
         let stop = UnconfirmedStop {
             writer_id: shared.handover.get_writer_id(),
-            min_lsn: find_min_lsn(Lsn(shared.positions.visible_lsn.load(SeqCst)), end_lsn)?,
+            min_lsn: find_min_lsn(Lsn(shared.get_visible_lsn()), end_lsn)?,
             end_lsn,
             // SAFETY: the function only increments a counter in shared memory.
             unlogged_lsn: Lsn(unsafe { pg_sys::GetFakeLSNForUnloggedRel() }),
@@ -66,6 +69,17 @@ impl ShutdownMonitor {
         std::fs::write(UnconfirmedStop::FILE_NAME, serde_json::to_vec(&stop)?)?;
         log!("stopping without a log majority; unlogged relations are written out");
         exit_as_crash()
+    }
+}
+
+/// Makes a backend that waits for another process wait for the log instead, so that the streamer
+/// knows that it cannot continue. In a critical section, it can have changed only some of its pages.
+pub(crate) fn wait_at_stop_barrier() {
+    let shared = get_shared();
+    let lsn = shared.positions.stop_barrier_lsn.load(SeqCst);
+    // SAFETY: the counter belongs to this thread.
+    if lsn > shared.get_visible_lsn() && unsafe { pg_sys::CritSectionCount } == 0 {
+        wait_for_flush(lsn);
     }
 }
 
