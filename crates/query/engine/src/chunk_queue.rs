@@ -43,6 +43,7 @@ impl<'a> ChunkQueue<'a> {
         self.byte_count
     }
 
+    /// If `chunk` cannot spill, it is queued in unreserved memory, and the result is the error.
     pub fn push_chunk(&mut self, chunk: Chunk) -> Result<()> {
         let byte_count = size_of::<Chunk>() + chunk.get_byte_size();
         self.byte_count += byte_count;
@@ -51,18 +52,23 @@ impl<'a> ChunkQueue<'a> {
             .get_node_resources()
             .is_retained_memory_scarce()
             && self.reservation.try_grow(byte_count);
-        let queued_chunk =
-            if has_memory || self.chunks.is_empty() || self.byte_count <= MAX_UNSPILLED_BYTES {
-                QueuedChunk::Memory(chunk, if has_memory { byte_count } else { 0 })
-            } else {
-                let file = match &self.spill_file {
-                    Some(file) => file,
-                    None => self.spill_file.insert(SpillFile::create(self.context)?),
-                };
-                QueuedChunk::Spilled(file.write_chunk(&chunk)?)
-            };
+        let must_spill =
+            !has_memory && !self.chunks.is_empty() && self.byte_count > MAX_UNSPILLED_BYTES;
+        let result = must_spill.then(|| self.spill_chunk(&chunk)).transpose();
+        let queued_chunk = match result {
+            Ok(Some(location)) => QueuedChunk::Spilled(location),
+            _ => QueuedChunk::Memory(chunk, if has_memory { byte_count } else { 0 }),
+        };
         self.chunks.push_back((queued_chunk, byte_count));
-        Ok(())
+        result.map(drop)
+    }
+
+    fn spill_chunk(&mut self, chunk: &Chunk) -> Result<SpilledChunk> {
+        let file = match &self.spill_file {
+            Some(file) => file,
+            None => self.spill_file.insert(SpillFile::create(self.context)?),
+        };
+        file.write_chunk(chunk)
     }
 
     pub fn pop_chunk(&mut self) -> Result<Option<Chunk>> {

@@ -1,5 +1,5 @@
 //! Runs a fragment under a memory grant, so that it never blocks on its sink while it holds memory
-//! that another query needs.
+//! that another query waits for.
 
 use std::time::Duration;
 
@@ -123,8 +123,19 @@ impl<'a> Spool<'a> {
         if state.is_closed {
             return Err(ScanError::Cancelled);
         }
-        state.queue.push_chunk(output.part.get_chunk()?)?;
+        let has_spill_failed = state.queue.push_chunk(output.part.get_chunk()?).is_err();
         self.changed.notify_all();
+        let is_spill_full =
+            || context.is_grant_recalled() && context.get_node_resources().is_spill_space_scarce();
+        if has_spill_failed || (state.queue.get_byte_count() >= READ_AHEAD_BYTES && is_spill_full())
+        {
+            context.block_with_grant(|| {
+                let has_rows = |state: &mut SpoolState<'_>| {
+                    state.queue.get_byte_count() > 0 && !state.is_closed
+                };
+                self.changed.wait_while(&mut state, has_rows);
+            });
+        }
         Ok(())
     }
 

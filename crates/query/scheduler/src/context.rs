@@ -207,7 +207,8 @@ impl ExecutionContext {
     }
 
     /// Prevents revocation of the context's grant. A fragment calls this before an effect that it
-    /// cannot repeat. From then on it must not block while [`Self::is_grant_recalled`] is true.
+    /// cannot repeat. From then on it must not block while [`Self::is_grant_recalled`] is true,
+    /// except in [`Self::block_with_grant`].
     pub fn pin_grant(&self) -> Result<()> {
         self.memory.get_grant().map_or(Ok(()), Grant::pin)
     }
@@ -215,6 +216,19 @@ impl ExecutionContext {
     /// Tells whether another query waits for the memory of the context's pinned grant.
     pub fn is_grant_recalled(&self) -> bool {
         self.memory.get_grant().is_some_and(Grant::is_recalled)
+    }
+
+    /// Calls `wait_for_client` for a pinned fragment that cannot spill its rows. Meanwhile, a query
+    /// that needs the memory of its grant fails with a memory limit error instead of waiting.
+    pub fn block_with_grant(&self, wait_for_client: impl FnOnce()) {
+        let set_blocked = |is_blocked| {
+            self.memory
+                .get_grant()
+                .map(|grant| grant.set_blocked(is_blocked))
+        };
+        set_blocked(true);
+        wait_for_client();
+        set_blocked(false);
     }
 
     /// Returns an empty part of the query's memory, for use until the fragment ends.

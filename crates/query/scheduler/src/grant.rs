@@ -4,6 +4,7 @@
 //! cannot grow waits, and *revokes* grants of lower priority, whose fragments then start again. The
 //! grant with the highest priority can always reach its limit, and no fragment waits for another
 //! node's memory or for a client while it holds a grant that others need. So grants cannot deadlock.
+//! The exception is a *blocked* grant, whose rows cannot spill. No grant waits for its memory.
 //! See `journal/memory-grants.md`.
 
 use std::collections::{BTreeMap, HashMap};
@@ -12,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
-use lakeshared_plan::{ScanError, ScanFragmentStatus};
+use lakeshared_plan::{MEMORY_LIMIT_REASON, ScanError, ScanFragmentStatus};
 use lakeshared_types::abort_on_panic;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -30,6 +31,10 @@ const SMALL_GRANT_DIVISOR: usize = 4;
 const LONG_JOB_TIME: Duration = Duration::from_secs(1);
 /// but always on this part of the general pool.
 const MIN_OBTAINABLE_DIVISOR: usize = 8;
+/// Cursor buffers get this part of the general pool,
+const CURSOR_DIVISOR: usize = 2;
+/// but at least this much.
+const MIN_CURSOR_LIMIT_BYTES: usize = 64 << 20;
 /// A grant behind another of its role enters the general pool only if it and all higher grants could
 /// then still grow by this part, for each such grant. Otherwise it would soon be revoked.
 const GROWTH_MARGIN_DIVISOR: usize = 2;
@@ -74,6 +79,8 @@ struct GrantEntry {
     request: GrantRequest,
     /// The fragment has sent rows to the client, so it cannot start again.
     is_pinned: bool,
+    /// The pinned fragment waits for its client, so a recall cannot free the memory.
+    is_blocked: bool,
     wait_start_time: Option<Instant>,
     /// The query's CPU time on this node when the grant was opened.
     start_cpu_time: Duration,
@@ -163,6 +170,23 @@ impl GrantTable {
     fn get_free_bytes(&self, pool: Pool) -> usize {
         self.get_capacity(pool)
             .saturating_sub(self.granted_bytes[pool as usize])
+    }
+
+    /// Fails if grant `id` could reach its required size only with the memory of blocked grants.
+    fn check_blocked_grants(&self, id: u64) -> Result<()> {
+        let entry = &self.entries[&id];
+        let pool = self.choose_pool(entry);
+        let blocked_entries =
+            (self.entries.values()).filter(|other| other.is_blocked && other.pool == pool);
+        let blocked_bytes: usize = blocked_entries.map(|other| other.granted_bytes).sum();
+        let limit_bytes = self.get_capacity(pool).saturating_sub(blocked_bytes);
+        match entry.is_waiting() && blocked_bytes > 0 && entry.get_required_bytes() > limit_bytes {
+            true => Err(ScanError::Overloaded(format!(
+                "{MEMORY_LIMIT_REASON} of {limit_bytes} bytes on a scan node, where open cursors \
+                 hold {blocked_bytes} bytes and cannot spill; see scan.spill_mib"
+            ))),
+            false => Ok(()),
+        }
     }
 
     fn choose_pool(&self, entry: &GrantEntry) -> Pool {
@@ -340,7 +364,8 @@ impl GrantTable {
                     break;
                 }
                 let victim = &self.entries[&victim_id];
-                if victim.holds_memory(pool) && victim.is_ending() == is_ending {
+                let can_free_memory = !victim.is_blocked || self.can_leave_reserve(victim);
+                if victim.holds_memory(pool) && victim.is_ending() == is_ending && can_free_memory {
                     shortfall_bytes = shortfall_bytes.saturating_sub(victim.granted_bytes);
                     victim_ids.push(victim_id);
                 }
@@ -354,7 +379,7 @@ impl GrantTable {
             .map_or(Duration::ZERO, |time| time.elapsed());
         for victim_id in victim_ids {
             let victim = &self.entries[&victim_id];
-            if pool == Pool::Reserve && victim.granted_bytes <= self.get_free_bytes(Pool::General) {
+            if self.can_leave_reserve(victim) {
                 self.set_grant(victim_id, Pool::General, victim.granted_bytes);
             } else if pool == Pool::Reserve || wait_time >= victim.get_restart_time() {
                 self.revoke_grant(victim_id);
@@ -365,6 +390,10 @@ impl GrantTable {
             self.grant_required_bytes(id, pool);
         }
         is_satisfiable
+    }
+
+    fn can_leave_reserve(&self, entry: &GrantEntry) -> bool {
+        entry.pool == Pool::Reserve && entry.granted_bytes <= self.get_free_bytes(Pool::General)
     }
 
     fn revoke_grant(&mut self, id: u64) {
@@ -429,6 +458,13 @@ impl MemoryManager {
         table.cursor_bytes = table.cursor_bytes.saturating_add_signed(byte_count);
     }
 
+    /// Returns the part of their limit that cursor buffers take.
+    pub fn get_cursor_memory_fraction(&self) -> f64 {
+        let table = self.table.lock();
+        let limit_bytes = (table.general_bytes / CURSOR_DIVISOR).max(MIN_CURSOR_LIMIT_BYTES);
+        table.cursor_bytes as f64 / limit_bytes as f64
+    }
+
     pub fn get_used_bytes(&self) -> usize {
         let table = self.table.lock();
         table.granted_bytes.iter().sum::<usize>()
@@ -442,7 +478,7 @@ impl MemoryManager {
         let long_entries = table
             .entries
             .values()
-            .filter(|entry| entry.pool == Pool::General && entry.is_long());
+            .filter(|entry| entry.pool == Pool::General && (entry.is_long() || entry.is_blocked));
         let held_bytes = long_entries.map(|entry| entry.granted_bytes);
         (table
             .general_bytes
@@ -499,6 +535,7 @@ impl Grant {
             reserved_bytes: 0,
             request,
             is_pinned: false,
+            is_blocked: false,
             wait_start_time: None,
             start_cpu_time: usage.get_local_time(),
         };
@@ -560,6 +597,10 @@ impl Grant {
         Ok(())
     }
 
+    pub fn set_blocked(&self, is_blocked: bool) {
+        self.manager.table.lock().get_entry(self.id).is_blocked = is_blocked;
+    }
+
     /// Returns false if the memory is not free and `can_wait` is false.
     pub fn reserve(&self, byte_count: usize, can_wait: bool) -> Result<bool> {
         self.check_revocation()?;
@@ -603,7 +644,8 @@ impl Grant {
                     .changed
                     .wait_for(&mut table, PASSIVE_RECHECK_INTERVAL);
             }
-            result = self.usage.check_interrupts();
+            result =
+                (self.usage.check_interrupts()).and_then(|()| table.check_blocked_grants(self.id));
         }
         table.waiting_thread_count -= 1;
         table.has_reviewer &= !is_reviewer;

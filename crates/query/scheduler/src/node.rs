@@ -66,6 +66,16 @@ impl NodeResources {
         self.memory.retained_bytes.load(Ordering::Relaxed) > self.memory.max_retained_bytes / 2
     }
 
+    /// Tells whether spill files fill more than half of the spill space.
+    pub fn is_spill_space_scarce(&self) -> bool {
+        self.get_spilled_bytes() > self.limits.spill_limit_bytes / 2
+    }
+
+    /// Returns the part of their limit that cursor buffers take. The caller enforces the limit.
+    pub fn get_cursor_memory_fraction(&self) -> f64 {
+        self.memory.get_cursor_memory_fraction()
+    }
+
     /// Returns the fragments that are running or that wait for memory.
     pub fn list_fragments(&self) -> Vec<ScanFragmentStatus> {
         self.memory.list_fragments()
