@@ -8,7 +8,7 @@ cheap count exhausted its CPU limit on another role's expensive state.
 **Cause.** Admission used estimates that count scanned rows and changes, but not a join's pairs or an expression's cost.
 
 **Fix.** All of the cache's work runs under a CPU budget, which the ticket carries to other nodes. Beyond it, the query scans, and the state is
-dropped or marked as slow. Background runs have a budget too. They still do not appear in `lakeshared.scans`.
+dropped or marked as slow. Background runs have a budget too.
 
 **Cost.** An abandoned attempt wastes up to eight times the scan's CPU time, or 250 ms, and later attempts back off.
 

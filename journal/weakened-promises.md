@@ -8,7 +8,7 @@ A promise that was weakened because a run failed must be restored by fixing the 
 | Promise | The run, and what the manual said after it | State | Direction |
 |---|---|---|---|
 | A stopped writer hands over at once | A fault run timed out while a stopping writer kept its lease through an outage of the object store. 3f4e983 made that a known issue | [Fixed](bug-unlogged-rows-lost-at-stop.md): with a standby, the writer serves until it can upload. An outage that begins during the stop still keeps the lease for `writer.shutdown_timeout` | The remainder is the price of keeping unlogged rows |
-| The memory settings bound a scan node | [1,000 idle cursors](memory-grants.md) exceeded the query limit. Since f587a07, enough cursors may exceed it, and their bitmaps and 256 MiB of function results are outside every limit | Open; `docs/internals/scheduler.md` and `expressions.md` still say so | Count bitmaps and function results as retained memory. Refuse a new cursor with `53000` once cursors hold a fixed part of the general pool, as f88bc2b did |
+| The memory settings bound a scan node | [1,000 idle cursors](memory-grants.md) exceeded the query limit. Since f587a07, enough cursors may exceed it, and their bitmaps and 256 MiB of function results are outside every limit | The number of cursors is [bounded](bug-cursor-memory.md). The rest is open; `docs/internals/scheduler.md` and `expressions.md` still say so | Count bitmaps and function results as retained memory. Refuse a new cursor with `53000` once cursors hold a fixed part of the general pool, as f88bc2b did |
 | `flush --image` rewrites every changed stripe | It [timed out on 188 GB](storage-failover.md). Since f587a07, the manual says to repeat it | Open: `flush_layout` gives each shard one `storage.request_timeout` | Have storage nodes report the count of stripes that await an image, and restart the timeout when it falls. A plain retry would hang in an outage of the object store |
 | A replaced file stays for about twice `retention` | In [the hour](main-job-hour.md), the bucket grew by 100 bytes a payment with 10 s of retention. 5d09248 made that a known issue | Open, and the cause is unknown | Sum the bucket's bytes by kind of file during `bench.soak`. The suspects are log files, which may reach half of a shard's size before its stripes are imaged |
 | A dump does not mention the extension | A tester's restore into stock PostgreSQL failed after a grant. 630e4b5 weakened the sentence | [Fixed](bug-monitoring-grant-in-dump.md) for the release's `pg_dump`. Open for any other, with an expected failure | None is known that does not lose the grants in a restore into Lakeshared |
@@ -65,7 +65,7 @@ The same list had 19 new contradictions between pages. Most were inexact sentenc
 | Promise | Breaks when | Direction | Expected failure |
 |---|---|---|---|
 | Only a crash empties unlogged tables | The writer is stopped without a log majority. The streamer gives up after `writer.majority_timeout`, so there is no shutdown checkpoint, and `local stop` still succeeds. Reproduced | Postpone the stop until `writer.shutdown_timeout`, as for a failing upload. Or flush the unlogged buffers without WAL, and keep the files for this node's next start if no other writer has taken over | `test_stop_without_a_log_majority_keeps_unlogged_rows` |
-| One query cannot fail another | A query needs the memory of an idle cursor's join, and the rest of that cursor's result exceeds the spill space. Reproduced with small limits | Spill the join's tables instead of its result, and load them at the next `FETCH` | `test_query_that_needs_memory_fails_no_cursor_of_another_session` |
+| One query cannot fail another | A query needs the memory of an idle cursor's join, and the rest of that cursor's result exceeds the spill space. Reproduced with small limits | [Fixed](bug-cursor-memory.md) since | `test_query_that_needs_memory_fails_no_cursor_of_another_session` |
 | A row that the query excludes never fails it | A local input's filter fails for a row without a join partner. Reproduced in `prefer`; PostgreSQL's own hash join fails too, and its nested loop does not | Send the input without that filter, and mask it on scan nodes if they can evaluate it | `test_row_of_a_local_input_that_the_join_excludes_raises_no_error` |
 
 The README already lists the others: the election after restarts, the waits of `FETCH` and `COMMIT` in a log outage, and scans that slow commits.

@@ -13,7 +13,7 @@ use crate::{CacheOutcome, Plan, QueryOrigin};
 pub const SCAN_SERVICE: Service = Service {
     name: "scan",
     min_version: 7,
-    version: 8,
+    version: 9,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +105,15 @@ pub enum ScanRequest {
     },
     /// The response is one [`crate::ScanNodeStatus`], not a [`ScanResponse`].
     GetStatus,
+    /// The response is one `BTreeMap<ShardId, Lsn>`, of the shards that have read their manifests.
+    GetAppliedLsns,
+    /// Cancels the aggregate cache's background runs. The response is their count, as a `u64`.
+    CancelBackgroundRuns,
+}
+
+impl ScanRequest {
+    /// The first protocol version that has `GetAppliedLsns` and `CancelBackgroundRuns`.
+    pub const MIN_CONTROL_PROTOCOL_VERSION: u32 = 9;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

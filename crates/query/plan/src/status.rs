@@ -10,7 +10,7 @@ use crate::{QueryId, QueryOrigin};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanNodeStatus {
     pub shards: Vec<ScanShardStatus>,
-    /// The queries that this node coordinates, oldest first.
+    /// The queries that this node coordinates, oldest first, and then its background runs.
     pub queries: Vec<ScanQueryStatus>,
     /// The fragments that run on this node, for any coordinator.
     pub fragments: Vec<ScanFragmentStatus>,

@@ -2,6 +2,7 @@
 
 mod admin;
 mod allocator;
+mod background_runs;
 mod cluster;
 mod config_file;
 mod data;
@@ -40,6 +41,8 @@ enum Command {
     Join(Box<join::JoinArguments>),
     /// Replace the access rules of every writer and reader, without a restart.
     SetAccessRules(cluster::AccessRulesArguments),
+    /// Stop the aggregate cache's background runs on all scan nodes, and print each node's count.
+    CancelBackgroundRuns(admin::ConfigFile),
     #[command(flatten)]
     Admin(admin::AdminCommand),
     #[command(flatten)]
@@ -59,6 +62,8 @@ fn main() -> ExitCode {
         Command::Init(arguments) => init::run_command(&arguments),
         Command::Node(arguments) => node::run_node(&arguments),
         Command::SetAccessRules(arguments) => cluster::set_access_rules(&arguments),
+        Command::CancelBackgroundRuns(config) => (config.load_with_members())
+            .and_then(|config| background_runs::cancel_background_runs(&config)),
         Command::Join(arguments) => join::run_command(&arguments),
         Command::Admin(command) => admin::run_command(command),
         Command::Data(command) => data::run_command(command),

@@ -10,4 +10,4 @@ mod state;
 
 pub use report::{Health, NodeReport, fetch_cluster_report, fetch_node_reports};
 pub use server::start_server;
-pub use state::{NodeState, ServerStatus};
+pub use state::{NodeState, ServerStatus, cancel_background_runs};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use lakeshared_config::{ClusterConfig, NodeConfig, Role};
 use lakeshared_log_client::{LogNode, NodeStatus, fetch_node_status};
-use lakeshared_net::Connection;
+use lakeshared_net::{Connection, NetError};
 use lakeshared_plan::{SCAN_SERVICE, ScanNodeStatus, ScanRequest};
 use lakeshared_storage_client::{ShardStatus, StorageClient};
 use lakeshared_types::Lsn;
@@ -93,10 +93,28 @@ fn fetch_shard_statuses(
         .collect()
 }
 
+fn connect_to_scan_node(config: &ClusterConfig, node: &NodeConfig) -> Result<Connection, NetError> {
+    Connection::connect(
+        &node.address,
+        SCAN_SERVICE,
+        &config.get_credentials(),
+        REQUEST_TIMEOUT,
+    )
+}
+
+/// Returns how many background runs of the aggregate cache the scan node `node` has cancelled.
+pub fn cancel_background_runs(config: &ClusterConfig, node: &NodeConfig) -> anyhow::Result<u64> {
+    let mut connection = connect_to_scan_node(config, node)?;
+    ensure!(
+        connection.get_protocol_version() >= ScanRequest::MIN_CONTROL_PROTOCOL_VERSION,
+        "the node runs an earlier release"
+    );
+    connection.sender.send(&ScanRequest::CancelBackgroundRuns)?;
+    Ok(connection.receiver.receive_within(REQUEST_TIMEOUT)?)
+}
+
 fn fetch_scan_status(config: &ClusterConfig, node: &NodeConfig) -> anyhow::Result<ScanNodeStatus> {
-    let credentials = &config.get_credentials();
-    let mut connection =
-        Connection::connect(&node.address, SCAN_SERVICE, credentials, REQUEST_TIMEOUT)?;
+    let mut connection = connect_to_scan_node(config, node)?;
     connection.sender.send(&ScanRequest::GetStatus)?;
     let status = connection.receiver.poll_message(REQUEST_TIMEOUT)?;
     status.with_context(|| format!("the node did not answer within {REQUEST_TIMEOUT:?}"))

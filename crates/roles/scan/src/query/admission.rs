@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use lakeshared_engine::{ExecutionContext, NodeResources};
 use lakeshared_plan::{
-    Plan, Query, QueryOrigin, ScanCounters, ScanError, ScanQueryState, ScanQueryStatus,
+    Plan, Query, QueryId, QueryOrigin, ScanCounters, ScanError, ScanQueryState, ScanQueryStatus,
     ScanStatistics, count_row_bytes,
 };
 use lakeshared_scheduler::run_blocking;
@@ -197,6 +197,14 @@ impl Admission {
         self.limits.memory_limit_bytes
     }
 
+    /// Counts the admitted queries of the backend that runs the query `id`.
+    pub fn count_backend_queries(&self, id: &QueryId) -> usize {
+        let queries = self.queries.lock();
+        let ids = queries.admitted.values().map(|entry| &entry.origin.id);
+        ids.filter(|other| other.backend_pid == id.backend_pid && other.server == id.server)
+            .count()
+    }
+
     pub fn list_queries(&self) -> Vec<ScanQueryStatus> {
         let describe_query = |entry: &QueryEntry, state| ScanQueryStatus {
             state,
@@ -298,7 +306,7 @@ fn count_value_bytes(plan: &Plan) -> usize {
     rows.iter().map(|row| count_row_bytes(row)).sum()
 }
 
-fn list_relations(plan: &Plan) -> Vec<RelationId> {
+pub fn list_relations(plan: &Plan) -> Vec<RelationId> {
     let mut relations = Vec::new();
     let mut unvisited_plans = vec![plan];
     while let Some(plan) = unvisited_plans.pop() {

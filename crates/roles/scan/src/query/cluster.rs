@@ -131,13 +131,14 @@ impl Cluster for QueryCluster<'_> {
         let choose_purpose = || match self.state_request.clone() {
             Some(request) => CachePurpose::Computation(request),
             None => {
-                let (server, origin, lsn) = (
+                let (server, origin, text, lsn) = (
                     self.server.clone(),
                     self.query.origin.clone(),
+                    self.query.text.clone(),
                     self.query.lsn,
                 );
                 CachePurpose::Query(Box::new(move |request| {
-                    server.start_state_computation(&origin, lsn, request)
+                    server.start_state_computation(&origin, &text, lsn, request)
                 }))
             }
         };

@@ -15,6 +15,7 @@ mod peer;
 mod pruning;
 mod report_file;
 mod residency;
+mod result_sender;
 mod row_selection;
 mod scanned_tables;
 mod session;
@@ -36,9 +37,9 @@ use lakeshared_engine::{
 };
 use lakeshared_plan::{QueryTicket, SCAN_SERVICE, ScanNodeStatus};
 use lakeshared_types::failover::{HedgeBudget, NodeHealth};
-use tokio::sync::Semaphore;
 
 use self::admission::{Admission, AdmissionLimits};
+use self::background_states::BackgroundRuns;
 use self::peer::PeerPool;
 use self::stall_meter::StallMeter;
 use self::warming::ScanHistory;
@@ -61,7 +62,7 @@ pub struct QueryServer {
     exchange: Arc<ChunkExchange>,
     pool: Arc<WorkerPool>,
     aggregate_cache: Arc<AggregateCache>,
-    computation_permits: Arc<Semaphore>,
+    background_runs: BackgroundRuns,
     query_resources: Arc<NodeResources>,
     admission: Admission,
 }
@@ -98,7 +99,7 @@ impl QueryServer {
                 settings.aggregate_cache_mib << 20,
                 CachePolicy::default(),
             )),
-            computation_permits: Arc::new(Semaphore::new(background_states::MAX_COMPUTATION_COUNT)),
+            background_runs: BackgroundRuns::default(),
             peers: PeerPool::start(node)?,
             session_runtime: session::start_runtime()?,
             health: NodeHealth::default(),
@@ -137,7 +138,11 @@ impl QueryServer {
                 .iter()
                 .map(|shard| shard.get_status())
                 .collect(),
-            queries: self.admission.list_queries(),
+            queries: [
+                self.admission.list_queries(),
+                self.background_runs.list_runs(),
+            ]
+            .concat(),
             fragments: self.query_resources.list_fragments(),
             counters: self.admission.get_counters(),
             table_memory_bytes: store.get_memory_bytes() as u64,

@@ -29,8 +29,6 @@ const NETWORK_THREAD_COUNT: usize = 4;
 const MAX_REQUEST_THREAD_COUNT: usize = 1 << 20;
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(1);
 const DISK_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The measured size of the thread stacks, current chunk, batch and frame of a result with several batches.
-const CURSOR_BUFFER_BYTES: usize = 1 << 20;
 
 struct Output {
     sender: Sender,
@@ -177,6 +175,12 @@ impl Session {
                 (self.server.shards.resources.holds).renew_hold(holder, lsns)
             }
             ScanRequest::GetStatus => self.send_last_response(&self.server.get_status()),
+            ScanRequest::GetAppliedLsns => {
+                self.send_last_response(&self.server.shards.list_applied_lsns())
+            }
+            ScanRequest::CancelBackgroundRuns => {
+                self.send_last_response(&self.server.background_runs.cancel_runs())
+            }
             ScanRequest::Execute(_) | ScanRequest::Offer(_)
                 if self.server.disk_probe.has_disk_failed() =>
             {
@@ -223,21 +227,17 @@ impl Session {
             is_cancelled: &self.is_cancelled,
         };
         let result = (server.admission).run_query(query, &context, |permit| {
-            let (mut buffers, mut batch_count) = (context.create_cursor_reservation(), 0);
-            let mut send_batch = |batch| {
-                batch_count += 1;
-                if batch_count == 2_u64 {
-                    buffers.grow(CURSOR_BUFFER_BYTES)?;
-                }
-                permit.send_output(|| self.send_response(&ScanResponse::Batch(batch)))
-            };
+            let send_batch =
+                |batch| permit.send_output(|| self.send_response(&ScanResponse::Batch(batch)));
             let silent_peers = server.list_silent_peers();
             if !silent_peers.is_empty() {
                 self.send_response(&ScanResponse::SilentPeers(silent_peers))?;
             }
             let plan = lakeshared_engine::break_ties_by_identity(query.restore_plan())?;
             let mut cluster = QueryCluster::new(server, query, &plan, control);
-            coordinate_query(&plan, &mut cluster, &context, &mut send_batch)
+            server.send_result(&query.origin.id, &context, send_batch, |sink| {
+                coordinate_query(&plan, &mut cluster, &context, sink)
+            })
         });
         result.map_or_else(ScanResponse::Failed, ScanResponse::Done)
     }

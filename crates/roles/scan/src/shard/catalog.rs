@@ -84,6 +84,10 @@ impl Catalog {
         }
     }
 
+    pub fn has_relation(&self, id: RelationId) -> bool {
+        self.relations.contains_key(&id) || self.idle_tables.contains_key(&id)
+    }
+
     /// Returns the creation LSN of a relation that has neither a descriptor nor a page.
     pub fn find_empty_relation(&self, relation: RelationId) -> Option<Lsn> {
         match self.relations.get(&relation)? {

@@ -217,6 +217,12 @@ impl Shard {
         !*is_stopped
     }
 
+    /// Tells whether the shard has applied the log through `lsn`, and has no table `id` by now.
+    pub fn is_table_dropped(&self, id: RelationId, lsn: Lsn) -> bool {
+        let state = &mut *self.state.lock();
+        state.applied_lsn >= lsn && !state.catalog.has_relation(id)
+    }
+
     /// Returns the columns of a table's tail and open stripes.
     pub fn list_column_groups(&self, id: RelationId) -> Vec<Arc<ColumnGroup>> {
         let state = &mut *self.state.lock();

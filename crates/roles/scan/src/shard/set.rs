@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lakeshared_config::{ClusterConfig, NodeContext};
-use lakeshared_types::ShardId;
+use lakeshared_types::{Lsn, ShardId};
 use parking_lot::RwLock;
 
 use super::cache_cleanup::start_cache_cleanup;
@@ -140,6 +140,11 @@ impl ShardSet {
 
     pub fn list_shards(&self) -> Vec<Arc<Shard>> {
         self.shards.read().values().cloned().collect()
+    }
+
+    pub fn list_applied_lsns(&self) -> BTreeMap<ShardId, Lsn> {
+        let shards = self.list_shards().into_iter();
+        (shards.filter_map(|shard| Some((shard.id, shard.get_applied_lsn()?)))).collect()
     }
 
     /// A stopped shard's memory is freed once its running fragments end.
