@@ -13,6 +13,7 @@ use lakeshared_log_client::read_boot_clock;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_sys};
 
 use crate::rate_controller::{CONTROL_INTERVAL, IntervalSample, RateController};
+use crate::scan_pacing::{self, ScanPacingState};
 use crate::shared::{Shared, get_shared};
 
 /// Commits are frequent while the last `HISTORY_LENGTH` intervals have at least this many. Storage
@@ -49,8 +50,8 @@ pub(crate) struct PacingState {
     commit_count: AtomicU64,
     slow_commit_count: AtomicU64,
     bulk_byte_count: AtomicU64,
-    /// Nanoseconds on the boot-time clock, until which the shared rate is used up.
-    delay_end_time: AtomicU64,
+    schedule: RateSchedule,
+    pub(crate) scans: ScanPacingState,
 }
 
 impl PacingState {
@@ -61,13 +62,30 @@ impl PacingState {
             self.slow_commit_count.fetch_add(1, Relaxed);
         }
     }
+}
 
-    /// Takes `duration` from the shared rate, and returns until when it is used up.
-    fn reserve_duration(&self, duration: Duration, now: Duration) -> Duration {
+/// The use of a rate that processes share.
+pub(crate) struct RateSchedule {
+    /// Nanoseconds on the boot-time clock, until which the rate is used up.
+    delay_end_time: AtomicU64,
+}
+
+impl RateSchedule {
+    pub(crate) fn reset_delay(&self) {
+        self.delay_end_time.store(0, Relaxed);
+    }
+
+    /// Takes `duration` from the rate, and returns until when it is used up.
+    pub(crate) fn reserve_duration(
+        &self,
+        duration: Duration,
+        now: Duration,
+        max_delay: Duration,
+    ) -> Duration {
         let extend_delay = |end_time| {
             let start_time =
                 Duration::from_nanos(end_time).max(now.saturating_sub(MAX_BURST_DURATION));
-            (start_time + duration).min(now + MAX_SHARED_DELAY)
+            (start_time + duration).min(now + max_delay)
         };
         let (Ok(end_time) | Err(end_time)) =
             (self.delay_end_time).fetch_update(Relaxed, Relaxed, |time| {
@@ -121,6 +139,7 @@ pub(crate) fn reserve_rate(wal_bytes: u64) -> Option<Reservation> {
     let (pacing, now) = (&get_shared().positions.pacing, read_boot_clock());
     let byte_count = count_unreserved_bytes(wal_bytes);
     pacing.bulk_byte_count.fetch_add(byte_count, Relaxed);
+    scan_pacing::reserve_batch_bytes(byte_count, now);
     let (_, last_end_time) = LAST_RESERVATION.replace((wal_bytes, now));
     let bytes_per_second = match RATE_KIB.get() {
         _ if !pacing.are_commits_frequent.load(Relaxed) => return None,
@@ -131,7 +150,9 @@ pub(crate) fn reserve_rate(wal_bytes: u64) -> Option<Reservation> {
     let [duration, deferred_duration] = [byte_count, BULK_WAL_BYTES]
         .map(|bytes| Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64));
     let end_time = match RATE_KIB.get() {
-        ..0 => pacing.reserve_duration(duration, now),
+        ..0 => pacing
+            .schedule
+            .reserve_duration(duration, now, MAX_SHARED_DELAY),
         // An interrupt can have ended the last delay early.
         _ => {
             let min_start_time = now.saturating_sub(MAX_BURST_DURATION);

@@ -21,6 +21,8 @@ mod prepared_locks;
 mod prewarm;
 mod publisher;
 mod rate_controller;
+mod scan_lag;
+mod scan_pacing;
 mod shared;
 mod shutdown;
 mod slot;

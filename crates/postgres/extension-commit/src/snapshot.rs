@@ -9,8 +9,9 @@ use pgrx::pg_sys::{self, PGPROC, TransactionId, XLogRecPtr};
 use pgrx::prelude::*;
 
 use crate::ffi::with_proc_array_lock;
+use crate::scan_pacing::poll_scan_node;
 use crate::shared::{Shared, get_process_number, get_shared};
-use crate::snapshot_holds::renew_holds;
+use crate::snapshot_holds::renew_holds_and_poll;
 
 /// No node has this name. A new writer's holds replace those of the previous one.
 const HOLDER_NAME: &str = "the writer";
@@ -51,7 +52,7 @@ pub(crate) fn start_announcing_snapshots(shared: &'static Shared) -> std::io::Re
         lasting_lsns
     };
     spawn_without_signals("holds", || {
-        renew_holds(shared.config, HOLDER_NAME, list_lsns)
+        renew_holds_and_poll(shared.config, HOLDER_NAME, list_lsns, poll_scan_node)
     })
     .map(drop)
 }

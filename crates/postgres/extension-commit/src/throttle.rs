@@ -19,6 +19,7 @@ use crate::cancellation::restore_cancellation;
 use crate::ffi::{can_process_interrupts, exit_if_postmaster_died, has_xid, is_client_backend};
 use crate::lease::{MajorityWait, raise_majority_error, wait_for_writable_log};
 use crate::outcome::is_committing;
+use crate::scan_pacing::{are_scan_nodes_lagging, reserve_short_transaction, take_delay_end_time};
 use crate::shared::get_shared;
 
 /// How far a bulk transaction can be ahead of the log majority. Other commits queue behind this.
@@ -123,6 +124,11 @@ pub(crate) fn delay_transaction() {
     {
         wait_for_bulk_rate(reservation.write_time);
     }
+    if is_bulk_transaction()
+        && let Some(end_time) = take_delay_end_time()
+    {
+        wait_while(end_time, are_scan_nodes_lagging);
+    }
     let mut limit_wait = LimitWait::default();
     while lsn > get_limit_lsn() && !is_interrupted() {
         limit_wait.sleep_or_refuse(lsn);
@@ -154,6 +160,8 @@ pub(crate) fn schedule_commit_delay() {
         let max_end_time = read_boot_clock() + MAX_SHARED_DELAY;
         let reservation = bulk_rate::reserve_rate(count_transaction_wal_bytes());
         COMMIT_DELAY_END_TIME.set(reservation.map(|item| item.end_time.min(max_end_time)));
+    } else if is_client_backend() {
+        reserve_short_transaction(count_transaction_wal_bytes());
     }
 }
 
@@ -162,15 +170,21 @@ pub(crate) fn schedule_commit_delay() {
 #[pg_guard]
 pub(crate) extern "C-unwind" fn delay_committed_batch(
     phase: pg_sys::ResourceReleasePhase::Type,
-    _is_commit: bool,
+    is_commit: bool,
     is_top_level: bool,
     _argument: *mut c_void,
 ) {
-    if is_top_level
-        && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS
-        && let Some(end_time) = COMMIT_DELAY_END_TIME.take()
-    {
+    if !is_top_level || phase != pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
+        return;
+    }
+    if let Some(end_time) = COMMIT_DELAY_END_TIME.take() {
         wait_for_bulk_rate(end_time);
+    }
+    if let Some(end_time) = take_delay_end_time()
+        && is_commit
+        && is_client_backend()
+    {
+        wait_while(end_time, are_scan_nodes_lagging);
     }
 }
 
@@ -185,14 +199,16 @@ fn is_interrupted() -> bool {
 }
 
 fn wait_for_bulk_rate(end_time: Duration) {
+    let pacing = &get_shared().positions.pacing;
+    wait_while(end_time, || {
+        pacing.are_commits_frequent.load(Relaxed) && !bulk_rate::has_long_lock_wait()
+    });
+}
+
+fn wait_while(end_time: Duration, is_delay_needed: impl Fn() -> bool) {
     while let Some(delay) = end_time.checked_sub(read_boot_clock())
         && !is_interrupted()
-        && get_shared()
-            .positions
-            .pacing
-            .are_commits_frequent
-            .load(Relaxed)
-        && !bulk_rate::has_long_lock_wait()
+        && is_delay_needed()
     {
         exit_if_postmaster_died();
         sleep_in_wait_event(delay.min(POLL_INTERVAL));

@@ -1,0 +1,22 @@
+# A load of a wide table made all scans time out
+
+**Found by** an independent tester (a model) of large inputs.
+
+**Symptom.** After a load of 3,000,000 rows into a table of 1,001 mostly NULL columns, a scan of another table failed after 30 s with `58000`.
+
+**Cause.** A scan node stores and encodes each NULL, at about a third of the writer's rate, and all tables share that ingest. The writer slowed a load only for storage nodes.
+
+**Fix.** The writer asks each scan node for its applied LSNs, with each snapshot hold. While a shard lags, batches share half of the rate at which it applies WAL.
+[The writer](../docs/internals/writer.md#pacing-of-bulk-work) has the thresholds.
+
+| Option | Verdict |
+|---|---|
+| Make NULLs cheap | Not built. Any other row that costs a scan node more than the writer would still do the same |
+| A limit in bytes, as for storage | Not built. It stops a load while a restarted node catches up, and a size says little about the time that a scan waits |
+| Delay only batches | Built first. A load that committed every 500 rows still outran the node |
+| Also delay short transactions, at a longer lag and only in sessions that write fast | Chosen |
+
+**Cost.** Such a load runs at the scan nodes' speed. A scan node that stops while it lags delays batches for up to one more second, and one that is cut off from the log for up to two.
+Sessions of short transactions keep 256 KiB/s each, so enough of them together can still outrun the nodes. The scan protocol has version 9, and older nodes slow nothing.
+
+**Test.** `tests/test_scan_pacing.py`. It replaces an expected failure that compared the CPU times of the node and the writer, which assumed the first option.
