@@ -27,7 +27,7 @@ def cluster(start_cluster):
 
 
 def start_background_run(connection):
-    """Returns the CPU time of a query, and the row of its run. The run's budget is 32 times that."""
+    """Returns a query's CPU time and the row of its run, whose budget is 32 times that."""
     for product in range(1, PRODUCT_COUNT):
         connection.execute(SUM_SQL.format(product))
         [(cpu_micros,)] = connection.execute("SHOW lakeshared.last_scan_cpu_us")

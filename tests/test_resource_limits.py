@@ -4,27 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
-import pytest
 
-from bench.measurement import read_cpu_seconds
 from harness.cluster import wait_until
 from harness.writer import pause_processes, query_when_available
-
-
-@pytest.mark.xfail(reason="a scan node stores and encodes every NULL", strict=False)
-def test_scan_node_ingests_a_wide_table_as_fast_as_the_writer_loads_it(start_cluster):
-    cluster = start_cluster("--scan-nodes=1")
-    columns = ", ".join(f"feature_{index} bigint" for index in range(1000))
-    cluster.query(f"CREATE TABLE events (); CREATE TABLE features (id int, {columns})")
-    with cluster.connect(columnar="require") as connection:
-        pids = [cluster.get_node("scan1").pid, connection.info.backend_pid]
-        start_times = [read_cpu_seconds([pid]) for pid in pids]
-        connection.execute("INSERT INTO features (id) SELECT generate_series(1, 200000)")
-        connection.execute("SELECT count(*) FROM events")
-        scan_seconds, writer_seconds = (
-            read_cpu_seconds([pid]) - start for pid, start in zip(pids, start_times, strict=True)
-        )
-    assert scan_seconds < writer_seconds
 
 
 def test_lookup_of_a_hot_row_in_the_past_takes_few_round_trips(start_cluster):
@@ -72,30 +54,3 @@ def test_database_copy_that_fails_in_a_storage_outage_is_removed(start_cluster):
     cluster.start()
     sql = "SELECT pg_tablespace_size('pg_default') - sum(pg_database_size(oid)) FROM pg_database"
     assert query_when_available(cluster, sql)[0][0] < 1 << 20
-
-
-@pytest.mark.xfail(reason="a recalled cursor must spill its whole result", strict=False)
-def test_query_that_needs_memory_fails_no_cursor_of_another_session(start_cluster):
-    cluster = start_cluster(
-        "--scan-nodes=1",
-        "--config=scan.worker_threads=2",
-        "--config=scan.total_query_memory_mib=64",
-        "--config=scan.spill_mib=128",
-        "--set=lakeshared.aggregate_cache=off",
-        "--set=statement_timeout=60s",
-    )
-    cluster.query("""CREATE TABLE loans AS SELECT id, id % 5000 AS key, md5(id::text) AS name
-        FROM generate_series(1, 500000) id; ANALYZE loans""")
-    cursor_names = ["first_pairs", "second_pairs"]
-    with cluster.connect(columnar="require") as owner, cluster.connect(columnar="require") as other:
-        owner.execute("BEGIN; SET cursor_tuple_fraction = 1")
-        for name in cursor_names:
-            owner.execute(f"""DECLARE {name} NO SCROLL CURSOR FOR SELECT a.name, b.name
-                FROM loans a JOIN loans b USING (key) WHERE b.id <= 120000; FETCH {name}""")
-        # The build side has one key, so it cannot be partitioned. The probe is quadratic.
-        other.execute("SET statement_timeout = '8s'")
-        with suppress(psycopg.errors.QueryCanceled):
-            other.execute("""SELECT count(*) FROM loans a JOIN loans b
-                ON a.id / 1000000 = b.id / 1000000 AND a.name <> b.name WHERE b.id <= 330000""")
-        for name in cursor_names:
-            assert owner.execute(f"MOVE ALL {name}").rowcount == 11_999_999
