@@ -29,6 +29,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A disk cache on the writer](writer-disk-cache.md)
 - [Prewarming a new writer](writer-prewarm.md)
 - [Starting a writer without redo](writer-start.md)
+- [Two faults that prevent an election](election-limits.md)
 
 ## Pages and storage
 
@@ -165,6 +166,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Row locks grew the base backup until no writer could start](bug-base-backup-size.md)
 - [A reader kept a base backup that an election had discarded](bug-base-backup-terms.md)
 - [A blocked holder of the placement's lease stopped all repairs](bug-blocked-placement-lease.md)
+- [Sessions hung on a blocked standard error](bug-blocked-standard-error.md)
 - [A failover from a blocked streamer takes over a minute](bug-blocked-streamer-failover.md)
 - [A bound write ran its old plan on newer rows](bug-bound-portal-plan.md)
 - [What was left of a deleted branch destroyed the next one of its name](bug-branch-name-reuse.md)
@@ -175,6 +177,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A cached state outlived the definition of another column](bug-cache-other-columns.md)
 - [The aggregate cache's work had no bound](bug-cache-without-budget.md)
 - [A cancelled `COMMIT` failed although it committed](bug-cancelled-commit.md)
+- [A rollback during `VACUUM FULL pg_class` deleted a committed table](bug-catalog-rewrite-rollback.md)
 - [A catalog scan put pages of an old snapshot in a reader's buffers](bug-catalog-scan-buffers.md)
 - [A caught planning error replaced the caller's query](bug-caught-planning-error.md)
 - [Reads missed an acknowledged `pg_surgery` change](bug-change-without-xid.md)
@@ -196,6 +199,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A reader's cursor failed with XX000 after DROP TYPE](bug-cursor-dropped-type.md)
 - [A cursor's function missed rows that an extension's catalog excluded later](bug-cursor-extension-catalog.md)
 - [A cursor's function omitted the rows of decompressed chunks](bug-cursor-function-decompressed-chunks.md)
+- [Open cursors exceeded a scan node's memory, and another query could fail them](bug-cursor-memory.md)
 - [Two more false `XX001` errors for a cursor's TOAST values](bug-cursor-missing-chunks.md)
 - [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
 - [A refused as_of made a cursor on pg_database unusable](bug-database-cursor-stuck.md)
@@ -242,12 +246,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The first `publish-config` after an upgrade reloaded nothing](bug-first-publication.md)
 - [Float aggregates that depended on the row order](bug-float-aggregates.md)
 - [`flush` missed a failover](bug-flush-during-failover.md)
+- [`flush --image` failed on a large cluster](bug-flush-image-timeout.md)
 - [Placement changes accepted a storage node that could not write](bug-follower-cannot-write.md)
 - [Nodes of another cluster were accepted](bug-foreign-cluster-nodes.md)
 - [A materialized CTE read a foreign partition twice](bug-foreign-partition-in-cte.md)
 - [Running nodes served a discarded history](bug-forked-history.md)
 - [The planner hooks could read a freed path](bug-freed-path.md)
 - [A chain of full joins took exponential time](bug-full-join-chain.md)
+- [An excluded row of a full join failed the query](bug-full-join-late-error.md)
 - [A cluster with full log disks did not recover](bug-full-log-disks.md)
 - [A spare with a full disk blocked the repair of the log](bug-full-spare.md)
 - [A restarted scan node could not start its function server](bug-function-server-restart.md)
@@ -290,12 +296,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`local up` deleted a cluster after an interruption](bug-interrupted-local-up.md)
 - [Nothing ended an interrupted change of the placement](bug-interrupted-placement-change.md)
 - [An invalid index of an unlogged table had no file after a restart](bug-invalid-unlogged-index.md)
+- [The aggregate cache's background runs could not be seen or stopped](bug-invisible-background-runs.md)
 - [An error in the join search lost its SQLSTATE](bug-join-search-error.md)
 - [A join that outputs compressed values was slow](bug-join-split-slowdown.md)
 - [A joined node uploaded without the cluster's KMS key](bug-joined-node-kms-key.md)
 - [A large column default exhausted the memory of every storage node](bug-large-column-default.md)
 - [Sorting a list of large numerics outlasted its cancellation](bug-large-numeric-comparison.md)
 - [The lease expired with every node healthy](bug-large-record-lease.md)
+- [A placement change noticed its cancellation late](bug-late-placement-cancellation.md)
 - [Two optimizations ignored a lateral aggregate's row for no input](bug-lateral-default-outputs.md)
 - [A switchover emptied unlogged tables after log nodes were replaced](bug-lease-after-log-replacement.md)
 - [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
@@ -318,23 +326,28 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A failed membership change could not be reverted](bug-membership-revert.md)
 - [A log disk with restored old segments served truncated WAL](bug-merged-log-disk.md)
 - [A cut-over succeeded without all of the source's data](bug-migrate-cut-over-losses.md)
+- [`migrate` deleted the wrong row of a table without a key](bug-migrate-keyless-rows.md)
 - [`migrate check` accepted databases that then failed](bug-migrate-obstacles.md)
+- [The cluster rejected rows that `migrate check` had accepted](bug-migrate-rejected-rows.md)
 - [`migrate` ran users' code as the superuser, and changed values](bug-migrate-sessions.md)
 - [`migrate` hung, or could not be continued](bug-migrate-stuck.md)
+- [`migrate` stored the result of an error handler in a materialized view](bug-migrate-view-chain.md)
+- [`migrate` refreshed a materialized view without its owner's custom settings](bug-migrate-view-settings.md)
 - [Commands made a moved source writable](bug-migrate-writable-source.md)
+- [`migrate` changed `xml` values](bug-migrate-xml-values.md)
 - [`max` of a constant failed with a local input](bug-min-max-local-input.md)
 - [A `RANGE` frame with one offset beyond `int4` failed with "invalid plan"](bug-mixed-range-offsets.md)
 - [Comparisons of `timestamp` with `timestamptz` repeated or missed rows](bug-mixed-time-keys.md)
 - [A monitoring grant breaks a restore into stock PostgreSQL](bug-monitoring-grant-in-dump.md)
 - [`set-log-members` succeeded for a node that got no WAL](bug-moved-log-node.md)
 - [A reader saw uncommitted rows of a table that changed its tablespace](bug-moved-table-indexes.md)
-- [Nodes hold all multixacts in memory](bug-multixact-memory.md)
+- [Nodes held all multixacts in memory](bug-multixact-memory.md)
 - [A local input inside another one crashed the writer](bug-nested-local-input.md)
 - [A new role used `PUBLIC` grants that ended before it existed](bug-new-role-public-grants.md)
 - [Plans on pages relied on a constraint that was newer than the snapshot](bug-newer-primary-key.md)
 - [A notification failed a saved `COMMIT`](bug-notification-error-after-commit.md)
 - [`pg_column_size` inside a function saw a longer `numeric`](bug-numeric-header.md)
-- [A snapshot of nearly 2^31 transactions restarts its reader (open)](bug-old-snapshot-restarts-reader.md)
+- [A snapshot of nearly 2^31 transactions restarted its reader](bug-old-snapshot-restarts-reader.md)
 - [An omitted column lost its Iceberg field ID](bug-omitted-column-field-id.md)
 - [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
 - [An optional merge exceeded a query's memory](bug-optional-merge-memory.md)
@@ -419,7 +432,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A role kept a revoked `SUPERUSER` on a reader](bug-revoked-superuser-on-reader.md)
 - [A `ROLLUP` beside a primary key exceeded the stack](bug-rollup-dependent-column.md)
 - [An expression missed the NULL of a key without a column](bug-rollup-key-without-column.md)
-- [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
+- [Keys above grouping sets were misordered and lost](bug-rollup-order.md)
 - [A `TABLESAMPLE` read an unset parameter](bug-sample-parameter.md)
 - [A rollback to a savepoint advanced its replication origin](bug-savepoint-advances-origin.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
@@ -428,10 +441,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A reader showed a part of a later transaction to SnapshotSelf](bug-self-snapshot-on-readers.md)
 - [Commands hung on a server that paused after the login](bug-server-pauses-after-login.md)
 - [A reader reported index corruption in a dropped database](bug-session-in-dropped-database.md)
-- [A shard without a running follower stops trimming and garbage collection](bug-shard-without-follower.md)
+- [A shard without a running follower stops trimming and garbage collection (open)](bug-shard-without-follower.md)
 - [The test of CPU shares failed under load](bug-share-test.md)
 - [`set-log-members log4` left one copy of the log](bug-single-log-member.md)
 - [Writes stayed refused after max_slot_wal_keep_size was lowered](bug-skipped-checkpoint-keeps-backpressure.md)
+- [An `EXISTS` that `OR` skips failed the query](bug-skipped-exists-error.md)
 - [`remove-nodes` succeeded without moving a shard](bug-skipped-placement-change.md)
 - [A log outage during the creation of a slot crashed the writer](bug-slot-creation-lock-queue.md)
 - [A slot filled the writer's disk](bug-slot-fills-writer-disk.md)
@@ -449,7 +463,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A SQL function on a reader kept its plan across DDL](bug-sql-function-plan.md)
 - [A statement's writes changed the result of its stable function](bug-stable-function-own-writes.md)
 - [A query in a `STABLE` function never switched its plan](bug-stable-function-switch.md)
-- [A tablespace's location keeps its files after a restart (open)](bug-stale-tablespace-location.md)
+- [A tablespace's location kept its files after a restart](bug-stale-tablespace-location.md)
 - [A client that did not read blocked a clean stop](bug-stalled-client-blocks-stop.md)
 - [An idle reader without the log stopped garbage collection](bug-stalled-reader-retention.md)
 - [A stalled start held the lease forever](bug-stalled-start-holds-lease.md)
@@ -470,11 +484,12 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An older snapshot saw a `pg_surgery` change only in the writer's pages](bug-surgery-older-snapshot.md)
 - [`pg_dumpall` lost tablespaces' locations](bug-tablespace-location.md)
 - [Two checks of a tablespace relied on relation files](bug-tablespace-without-files.md)
-- [After an upgrade, a copy of `template0` has the old `lakeshared.scans` (open)](bug-template0-extension-version.md)
+- [After an upgrade, a copy of `template0` had the old `lakeshared.scans`](bug-template0-extension-version.md)
 - [A temporary table filled a reader's disk and ended all sessions](bug-temporary-data-fills-reader.md)
 - [A reader could not drop a temporary table after its operator class](bug-temporary-index-operator-class.md)
 - [A temporary table delayed a stop during a storage outage](bug-temporary-table-blocks-stop.md)
-- [TimescaleDB refuses a reader's CREATE TEMP TABLE AS](bug-timescaledb-temporary-table.md)
+- [Fault runs timed out on a postponed stop](bug-terminate-fault-timeout.md)
+- [TimescaleDB refused a reader's CREATE TEMP TABLE AS](bug-timescaledb-temporary-table.md)
 - [A new password, or a database's name, broke the tools' login](bug-tool-login.md)
 - [Commands failed after `DROP EXTENSION lakeshared`](bug-tools-need-extension.md)
 - [Commands and health checks needed the database `postgres`](bug-tools-need-postgres-database.md)
@@ -518,5 +533,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A vote outlasted the writer's shorter lease](bug-vote-lease.md)
 - [Sessions hung behind a process that waited for the log](bug-waits-without-majority.md)
 - [A read of a warm stripe waited for the object store](bug-warm-stripe.md)
+- [A load of a wide table made all scans time out](bug-wide-load.md)
 - [A write failed with the scan node of its subquery](bug-write-subquery-scans.md)
+- [A join with `XMLTABLE` failed during planning](bug-xmltable-local-input.md)
 - [Settings of 0 were accepted](bug-zero-settings.md)
