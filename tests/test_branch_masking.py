@@ -173,6 +173,23 @@ def test_script_with_nul_bytes_is_refused(cluster, start_cluster, tmp_path):
         start_cluster(*SMALL_OPTIONS, *options)
 
 
+def test_script_ignores_the_default_role_of_a_database(cluster, start_cluster, tmp_path):
+    cluster.query("CREATE DATABASE tenants")
+    with cluster.connect("tenants") as connection:
+        connection.execute(
+            """CREATE ROLE application; CREATE TABLE accounts AS SELECT 'personal' AS name;
+            ALTER TABLE accounts OWNER TO application,
+                ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+            ALTER DATABASE tenants SET role = application"""
+        )
+    (tmp_path / "mask.sql").write_text("\\connect tenants\nUPDATE accounts SET name = 'masked'")
+    options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/mask.sql"]
+    branch = start_cluster(*SMALL_OPTIONS, *options, "--branch-name=default-role")
+    with branch.connect("tenants") as connection:
+        connection.execute("SET ROLE NONE")
+        assert connection.execute("TABLE accounts").fetchall() == [("masked",)]
+
+
 def test_script_drops_a_database(cluster, start_cluster, tmp_path):
     (tmp_path / "drop.sql").write_text("DROP DATABASE guarded")
     options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/drop.sql"]

@@ -34,6 +34,8 @@ const ERROR_SEVERITIES: [&str; 4] = ["error", "ERROR", "FATAL", "PANIC"];
 const NOTICE_SEVERITIES: [&str; 6] = ["warning", "WARNING", "NOTICE", "INFO", "LOG", "DEBUG"];
 const UNCOMMITTED_MESSAGE: &str =
     "the script must commit each transaction before it ends or changes its connection";
+/// Row policies would hide rows from the default `role` of a database or of `postgres`.
+const SCRIPT_OPTIONS: &str = "--role=none";
 const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const SELECT_PREPARED_DATABASES: &str = "
     SELECT oid FROM pg_database WHERE datname IN (SELECT database FROM pg_prepared_xacts)";
@@ -198,7 +200,11 @@ fn build_scram_secret(password: &str) -> anyhow::Result<String> {
 fn run_initial_script(node: &NodeContext, script: &[u8]) -> anyhow::Result<()> {
     let sessions_file = File::create(SCRIPT_SESSIONS_PATH)?;
     let mut command = build_psql_command(node, SCRIPT_SUFFIX)?;
-    let output = run_psql(command.env_remove("PG_COLOR").stdout(Stdio::null()), script)?;
+    command
+        .env("PGOPTIONS", SCRIPT_OPTIONS)
+        .env_remove("PG_COLOR")
+        .stdout(Stdio::null());
+    let output = run_psql(&mut command, script)?;
     // The script can change which errors affect the exit status, but `psql` prints all of them.
     let messages = String::from_utf8_lossy(&output.stderr);
     if let Some(line) = messages.lines().find(|line| is_error_message(line)) {
