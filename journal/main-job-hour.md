@@ -66,4 +66,4 @@ Unexplained:
 - The start had a backlog of 20 s, at 12% of steal time. The last two rehearsals had none, at under 2%.
 - The selective p99 is 193 ms even without the two lookups and the minutes with events. Table memory was full, and no profile was taken.
 - The join p99 of a minute rose from about 1.2 to 2.5 s, while the payments grew by 40%.
-- The bucket's growth without a snapshot. Log files are the suspect, since they may reach half of a shard's size. The hour does not show their bound.
+- The bucket's growth without a snapshot. Log files are the suspect, since they may reach half of a shard's size. The hour does not show their bound, but [a smaller run](bug-bucket-growth.md) does.
