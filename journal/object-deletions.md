@@ -9,7 +9,7 @@ The last column covers overlapping commands and reused names. The list is that o
 | `Collector::delete_expired_files` | Files that a published manifest has dropped | No later manifest names a dropped file. Pins are read after the horizon is published, and holds after the pins, so a new holder is seen or refused | Names have 64 random bits. A fenced owner acts on a manifest that was published |
 | `Collector::sweep_orphans` | Unpublished uploads of earlier generations | Those generations are fenced, and a later one continues from this manifest | A branch has its own directory. After an emptied prefix, the log ID is compared after the listing |
 | `HoldCache::delete_released_holds` | Holds that were released or expired an hour ago | A release is final. A hold with a manifest and no files is not released | Hold IDs are random. A late creation only keeps files |
-| `sweep_retired_shards` | Files in the directories of retired shards | Only descendants name them. Their manifests, dropped files, archives and holds are read first, and can only lose inherited names | Shard IDs are never used again, and retirement is final |
+| `sweep_retired_shards` | Files in the directories of retired shards | Only descendants name them. Their manifests, dropped files, archives and holds are read first, and can only lose inherited names | Shard IDs are never used again, and retirement is final. After an emptied prefix, the log ID is compared after the listing |
 | `PinHolder::delete_pin` | A command's own pin | The command has ended | The name is random. A node's pin has a fixed name, so it is overwritten conditionally and never deleted |
 | `delete_unheld_files` | A destination's files that no backup holds, and holds that were released an hour ago | A backup inherits a name only from one that still exists after its own holds do. The cleanup lists first, and gives up if a backup was deleted while it read the holds | Any other upload has its backup's random ID in its name. A destination has one source, by log ID |
 | `Bucket::delete_replaced_objects` | The objects of deleted branches and abandoned creations | The record is read after the listing, and never names an earlier directory again. A branch with branches cannot be marked | Directories are random, and the record is never deleted. Records of nested branches are skipped |
@@ -23,5 +23,4 @@ Snapshots and backups are ended without a DELETE: an entry is removed by conditi
 The storage simulation delays writes, and crashes and pauses their senders at any request, while other nodes and commands run. It has the collector, both sweeps and the cleanup of backups.
 `reused_names.rs` adds overlapping backups and successive branches of one name, and each of its two seeded bugs restores the earlier names.
 
-Two assumptions remain. A process of the previous release still deletes by the old rules, so its `backup` and `branch delete` commands must have ended. And
-`sweep_retired_shards` does not compare the log ID, which matters only if an operator empties the prefix, and the new cluster has retired the same shard, during one pause of a node.
+One assumption remains. A process of the previous release still deletes by the old rules, so its `backup` and `branch delete` commands must have ended.

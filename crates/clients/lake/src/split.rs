@@ -173,11 +173,13 @@ fn retire_shard(bucket: &Bucket, shard: ShardId, now: SystemTime) -> Result<(), 
 /// `initial_shard`. Any process can call it at any time.
 ///
 /// It deletes nothing while a shard has an inherited archive, because it would have to read them all.
+/// `check_cluster` runs after each listing, and must fail if the bucket has another cluster by then.
 pub fn sweep_retired_shards(
     bucket: &Bucket,
     initial_shard: ShardId,
     retention: Retention,
     now: SystemTime,
+    check_cluster: impl Fn() -> Result<(), LakeError>,
 ) -> Result<(), LakeError> {
     let (retired_roots, live_roots): (Vec<_>, Vec<_>) = read_shard_trees(bucket, &[initial_shard])?
         .into_iter()
@@ -209,6 +211,9 @@ pub fn sweep_retired_shards(
         let directory = get_shard_directory(root.shard);
         let objects =
             bucket.list_matching_objects(&directory, |name| !needed_names.contains(name))?;
+        if !objects.is_empty() {
+            check_cluster()?;
+        }
         bucket.delete_objects(&Vec::from_iter(objects.iter().map(|object| &object.name)))?;
     }
     Ok(())

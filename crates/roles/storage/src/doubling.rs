@@ -74,8 +74,12 @@ impl DoublingWork {
             self.next_sweep_time = Some(now + retention.window * WINDOWS_PER_SWEEP);
             let (sender, receiver) = crossbeam_channel::bounded(1);
             self.sweep = Some(receiver);
+            let context = context.clone();
             environment.submit_collection(Box::new(move || {
-                let _ = sender.send(sweep_retired_shards(&bucket, initial_shard, retention, now));
+                let check_cluster = || context.check_cluster();
+                let result =
+                    sweep_retired_shards(&bucket, initial_shard, retention, now, check_cluster);
+                let _ = sender.send(result);
             }));
         }
         let finished_sweep = self.sweep.take_if(|receiver| !receiver.is_empty());

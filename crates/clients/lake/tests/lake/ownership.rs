@@ -1,11 +1,13 @@
 //! Fencing, publication and orphans.
 
+use std::time::{Duration, SystemTime};
+
 use lakeshared_bucket::Bucket;
 use lakeshared_lake::{
-    CoverageWatcher, LakeError, Manifest, ManifestWatcher, ShardOwner, create_manifest,
-    get_shard_directory,
+    CoverageWatcher, LakeError, Manifest, ManifestWatcher, Retention, ShardOwner, create_manifest,
+    get_shard_directory, retire_shards, sweep_retired_shards,
 };
-use lakeshared_types::{Generation, Lsn, ShardId};
+use lakeshared_types::{Generation, Lsn, ShardId, ShardLayout, ShardMap};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -121,6 +123,33 @@ fn only_unpublished_files_of_fenced_generations_are_swept() {
         files.map(|file| fixture.contains_object(&file)),
         [true, true, false, true]
     );
+}
+
+#[test]
+fn sweep_of_retired_shards_spares_another_cluster() {
+    let fixture = Fixture::new();
+    let file = upload_chunk(&fixture.uploader, vec![1]);
+    let layout = ShardLayout {
+        shard_map: ShardMap {
+            shard_count: 1,
+            blocks_per_stripe: 64,
+        },
+        doubling_count: 1,
+    };
+    (fixture.acquire_shard("first").split_shard(layout, |_| {})).unwrap();
+    let (bucket, now) = (&fixture.bucket, SystemTime::now());
+    retire_shards(bucket, SHARD, 1, now).unwrap();
+    let retention = Retention {
+        window: Duration::ZERO,
+        history: Duration::ZERO,
+    };
+    let result = sweep_retired_shards(bucket, SHARD, retention, now, || {
+        Err(LakeError::ReplacedCluster)
+    });
+    assert!(matches!(result, Err(LakeError::ReplacedCluster)));
+    assert!(fixture.contains_object(&file));
+    sweep_retired_shards(bucket, SHARD, retention, now, || Ok(())).unwrap();
+    assert!(!fixture.contains_object(&file));
 }
 
 #[test]
