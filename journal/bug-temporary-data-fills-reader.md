@@ -13,6 +13,8 @@ is used, the session with the most temporary data is terminated.
 
 **First attempt.** `CLOSE` of a held cursor failed too, because PostgreSQL flushes a file before it deletes it. A partial block may now use half of the reserve.
 
+**Regression.** An independent tester (a model) of this fix lost the index of an `ON COMMIT DELETE ROWS` table, which a commit truncates and then rebuilds. That step now ignores the reserve.
+
 **Cost.** One `statvfs` call for each extension of such a file; not measured. With less free space than the reserve, no sort on the reader can spill.
 
 **Tests.** `tests/test_readers_limits.py`.

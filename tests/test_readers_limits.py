@@ -55,13 +55,17 @@ def test_temporary_data_that_fills_the_disk_ends_no_session(small_disk_cluster, 
     cluster = small_disk_cluster
     with cluster.connect_to_reader() as analyst, cluster.connect_to_reader() as other:
         analyst.execute("SET work_mem = '64kB'; CREATE TEMP TABLE scratch (note text)")
+        other.execute("CREATE TEMP TABLE batch (id int PRIMARY KEY) ON COMMIT DELETE ROWS")
         with pytest.raises(psycopg.errors.DiskFull):
             for index in range(2 * DISK_MIB):
                 analyst.execute(statement.format(index=index))
         assert index > DISK_MIB // 2
         consume_xids(cluster, 150_000)
         assert other.execute("SELECT count(*) FROM events").fetchall() == [(150_000,)]
+        # Its commit rebuilds the index.
+        assert other.execute("TABLE batch").fetchall() == []
         analyst.execute("SELECT count(*) FROM scratch; CLOSE ALL; DROP TABLE scratch")
+        assert other.execute("INSERT INTO batch VALUES (1)").rowcount == 1
 
 
 @needs_root

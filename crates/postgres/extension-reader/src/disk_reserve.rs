@@ -1,11 +1,13 @@
 //! Keeps temporary tables and files out of the disk space that the startup process needs for
 //! transaction status. Without that space, the server exits.
 
-use std::ffi::OsStr;
+use std::cell::Cell;
+use std::ffi::{OsStr, c_void};
 use std::os::unix::fs::MetadataExt;
 
 use foldhash::HashMap;
 use lakeshared_disk::measure_disk_space;
+use pgrx::pg_sys::XactEvent;
 use pgrx::prelude::*;
 use walkdir::WalkDir;
 
@@ -15,6 +17,20 @@ use crate::shared::{Shared, get_process_id, get_shared, terminate_backend};
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// The reserve is at most the size of the file system divided by this.
 const RESERVE_DIVISOR: u64 = 8;
+
+thread_local! {
+    /// Set after a commit's triggers and cursors have run. `ON COMMIT DELETE ROWS` then truncates each
+    /// index in place, so an error would leave it without its metapage.
+    static IS_COMMITTING: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(crate) fn install_hook() {
+    extern "C-unwind" fn observe_transaction(event: XactEvent::Type, _argument: *mut c_void) {
+        IS_COMMITTING.set(event == XactEvent::XACT_EVENT_PRE_COMMIT);
+    }
+    // SAFETY: the callback is a static function that takes no context.
+    unsafe { pg_sys::RegisterXactCallback(Some(observe_transaction), std::ptr::null_mut()) };
+}
 
 /// Returns the free bytes and the reserve.
 fn measure_reserve(shared: &Shared) -> Option<(u64, u64)> {
@@ -31,7 +47,8 @@ pub(crate) extern "C-unwind" fn check_file_growth(byte_count: u64) {
     } else {
         1
     };
-    if let Some((free_bytes, reserve_bytes)) = measure_reserve(get_shared())
+    if !IS_COMMITTING.get()
+        && let Some((free_bytes, reserve_bytes)) = measure_reserve(get_shared())
         && free_bytes < reserve_bytes / divisor + byte_count
     {
         ereport!(

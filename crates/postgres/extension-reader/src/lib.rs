@@ -95,6 +95,7 @@ pub fn install_hooks(node: &'static NodeContext) {
     current_privileges::install_hook();
     cursors::install_hooks();
     dump_checks::install_hooks();
+    disk_reserve::install_hook();
     temp_tables::install_hooks();
     // SAFETY: the postmaster has one thread, and has not forked yet.
     unsafe { ffi::reader_hooks = &READER_HOOKS };
