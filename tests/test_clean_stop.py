@@ -419,6 +419,10 @@ def test_database_with_an_invalid_unlogged_index_is_copied_after_a_restart(start
 def test_tablespace_location_is_reused_after_a_restart(start_cluster):
     cluster = start_cluster(FAST_STORE)
     with tempfile.TemporaryDirectory() as location:
+        try:
+            os.setxattr(location, "user.test", b"")
+        except OSError as error:
+            pytest.skip(f"{location} has no extended attributes: {error}")
         with cluster.connect() as connection:
             os.chown(location, os.stat(f"/proc/{connection.info.backend_pid}").st_uid, -1)
         create_sql = f"CREATE TABLESPACE archive LOCATION '{location}'"

@@ -13,6 +13,7 @@ from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.store_proxy import record_store_requests
 from harness.writer import (
     get_active_writer,
+    list_postgres_pids,
     pause_processes,
     query_when_available,
     wait_for_lease_expiry,
@@ -217,6 +218,18 @@ def test_stop_without_a_log_majority_keeps_unlogged_rows(start_cluster):
     cluster.run_local_command("stop", "writer1")
     cluster.start()
     assert cluster.query(COUNT_SESSIONS) == [(1000,)]
+
+
+def test_shutdown_of_only_the_server_without_a_log_majority_keeps_unlogged_rows(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=16s")
+    cluster.query(CREATE_SESSIONS)
+    postmaster_pid = list_postgres_pids(cluster, "writer1")[0]
+    has_exited = watch_processes([postmaster_pid])
+    cluster.kill_nodes("log1", "log2")
+    os.kill(postmaster_pid, signal.SIGINT)
+    wait_until(has_exited, "the postmaster has exited")
+    cluster.start()
+    assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
 
 
 def stop_during_commit(cluster, session, sql, log_names):

@@ -29,6 +29,7 @@ use crate::lease_driver::{HeldTerm, LeaseDriver};
 use crate::pending_upload::{finish_pending_upload, has_pending_upload};
 use crate::proxy_drain::wait_for_proxies;
 use crate::published_settings::CurrentSettings;
+use crate::saved_files::read_unconfirmed_stop;
 use crate::server::Server;
 use crate::settings::{LIBRARIES_SETTING, build_library_list};
 use lakeshared_installation::{Installation, run_to_completion};
@@ -212,7 +213,10 @@ impl Supervisor<'_> {
         let has_resigned = term.as_ref().is_some_and(HeldTerm::has_resigned);
         let stopping_term = term.as_ref().filter(|term| match has_resigned {
             true => exit_status.is_none() && self.can_save_after_resignation(term),
-            false => exit_status.is_none_or(|status| status.success()),
+            false => {
+                exit_status.is_none_or(|status| status.success())
+                    || read_unconfirmed_stop(&self.data_directory).is_some()
+            }
         });
         if let Some(term) = stopping_term {
             stop_delay.get_or_insert_with(|| term.leadership.delay_log_node_stops());
