@@ -147,3 +147,15 @@ def test_a_date_beyond_all_instants_propagates_without_an_error(cluster):
         sql = "SELECT FROM calls a JOIN calls b USING (called_at) WHERE called_at = {}"
         for value in ["date '300000-01-01'", "(SELECT date '300000-01-01')"]:
             assert connection.execute(sql.format(value)).rowcount == 0
+
+
+@pytest.mark.parametrize("column_type", ["timestamp", "date"])
+def test_a_nested_loop_adjusts_the_keys_of_each_rescan(connection, transition, column_type):
+    connection.execute(SETUP_SQL.format(instant=transition[1], type=column_type))
+    connection.execute("CREATE INDEX ON events (value DESC, kind DESC); SET enable_seqscan = off")
+    sql = """SELECT ARRAY(SELECT value::text FROM events WHERE {} ORDER BY value, kind LIMIT 9)
+        FROM (SELECT local_time::timestamptz AS instant FROM times ORDER BY local_time) instants"""
+    for condition in ["{} = instant AND kind = 2", "{} > instant", "({}, kind) > (instant, 1)"]:
+        expected_rows = connection.execute(sql.format(condition.format("coalesce(value)")))
+        actual_rows = connection.execute(sql.format(condition.format("value")))
+        assert actual_rows.fetchall() == expected_rows.fetchall(), condition
