@@ -18,7 +18,8 @@ The first attempt used that search in both levels. A tester (a model) showed tha
 does, and that the search ran index expressions as the reading role. The second covered only the top-level statements of `REPEATABLE READ`.
 
 **Open.** In `READ COMMITTED`, a `STABLE` function that a later action of a rule calls shares that snapshot, and its plans on pages rely on the index. Noticing the row
-in that level would discard all cached plans after each concurrent update that is not HOT. `test_a_stable_function_in_a_rule_can_see_two_rows_with_one_key[join]` is an expected failure.
+in that level would discard all cached plans after each concurrent update that is not HOT. Noticing it only during a rule is not enough,
+since a HOT update of a newer row version adds the second row without any index check. `test_a_stable_function_in_a_rule_can_see_two_rows_with_one_key[join]` is an expected failure.
 
 **Cost.** In the two higher levels, a second fetch of each removed row that a unique check meets, and a copy of each query of a SQL function. The later
 actions of a rule keep unused joins and group keys. In `READ COMMITTED`, an index search for each

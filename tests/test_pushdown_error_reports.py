@@ -107,10 +107,28 @@ def test_a_function_sees_the_stored_size_of_a_numeric(session):
         assert list_columnar_scans(session, sql)
 
 
-@pytest.mark.xfail(reason="PostgreSQL computes all rows of a local input", strict=False)
+@pytest.mark.xfail(reason="scan nodes do not store the header of a numeric")
+def test_a_function_sees_the_stored_size_of_a_numeric_with_plain_storage(session):
+    session.execute("""CREATE FUNCTION get_stored_size(numeric) RETURNS int STABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN pg_column_size($1); END';
+        CREATE TABLE plain_balances AS SELECT amount FROM payments WHERE id < 9000;
+        ALTER TABLE plain_balances ALTER amount SET STORAGE PLAIN""")
+    assert_outcome_of_pages(session, "SELECT sum(get_stored_size(amount)) FROM plain_balances")
+
+
 def test_row_of_a_local_input_that_the_join_excludes_raises_no_error(session):
     session.execute("""CREATE TEMP TABLE rates (id int PRIMARY KEY, divisor int);
         INSERT INTO rates SELECT id, id - 99 FROM generate_series(0, 5000) id; ANALYZE rates""")
     sql = """SELECT count(*) FROM payments JOIN rates ON rates.id = payments.id % 10
         WHERE 100 / divisor < 0 AND reference = 'P-7'"""
     assert session.execute(sql).fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(reason="the row path looks up more rows than the local input has")
+def test_row_of_a_local_input_that_many_lookups_skip_raises_no_error(session):
+    session.execute("""CREATE TEMP TABLE rates (id int PRIMARY KEY, divisor int);
+        INSERT INTO rates SELECT id, id - 99 FROM generate_series(0, 5000) id; ANALYZE rates;
+        SET enable_hashjoin = off; SET enable_mergejoin = off""")
+    sql = """SELECT count(*) FROM payments JOIN rates ON rates.id = payments.id % 10
+        WHERE 100 / divisor < 0"""
+    assert_outcome_of_pages(session, sql)

@@ -11,7 +11,7 @@ use super::harmless_queries::list_harmless_parameters;
 use super::join_order::{estimate_scan_cost, optimize_level_fragment};
 use super::local_plan::{copy_init_plan_list, create_local_plans, estimate_local_cost};
 use super::modification::{is_modification, order_target_rows, resolve_row_identity};
-use super::path_tree::{contains_custom_path, copy_path};
+use super::path_tree::{contains_custom_path, copy_path, has_selective_lookup};
 use super::replan::{is_columnar_forced, is_row_plan_forced};
 use super::state::{read_state, update_state};
 use super::volatility::reject_volatile_functions;
@@ -135,6 +135,13 @@ fn has_large_table(fragment: &Fragment) -> bool {
     (fragment.source.list_tables().iter()).any(|table| table.block_count >= min_block_count)
 }
 
+/// A local input is computed whole. Returns whether one can fail for a row that `row_path` skips.
+fn may_fail_for_skipped_row(fragment: &Fragment, row_path: Pointer<Path>) -> bool {
+    (fragment.source.list_local_inputs().into_iter())
+        .filter_map(|input| input.origin.as_ref().filter(|_| input.needs_guard))
+        .any(|origin| has_selective_lookup(row_path, origin.rel))
+}
+
 pub fn list_paths(paths: *mut List) -> Vec<Pointer<Path>> {
     // SAFETY: The callers pass path lists of relations.
     unsafe { read_list(paths) }
@@ -190,7 +197,7 @@ pub fn add_columnar_path(rel: Rel, row_path: Pointer<Path>, specification: ScanS
 }
 
 /// Returns a ColumnarScan for `rel` that is expected to return `row_count` rows, unless its tables
-/// are too small or it would not be used.
+/// are too small, it could raise an error that `row_path` avoids, or it would not be used.
 pub fn build_columnar_path(
     rel: Rel,
     row_path: Pointer<Path>,
@@ -202,6 +209,9 @@ pub fn build_columnar_path(
     let replaces_loop = is_columnar_forced() && fragment.count_relations() > 1;
     if fragment.source.list_tables().is_empty()
         || !(is_columnar_preferred() || has_large_table(fragment) || replaces_loop)
+        || (!is_columnar_required()
+            && !is_columnar_forced()
+            && may_fail_for_skipped_row(fragment, row_path))
     {
         return None;
     }

@@ -2,6 +2,7 @@
 
 use pgrx::pg_sys::{self, NodeTag, Path};
 
+use super::Rel;
 use super::path::PATH_METHODS;
 use super::table::REJECTED_PATH_METHODS;
 use crate::nodes::{Pointer, read_list};
@@ -94,6 +95,16 @@ pub fn contains_other_custom_path(path: Pointer<Path>) -> bool {
     is_other
         || copy_path(path)
             .is_some_and(|(_, inputs)| inputs.into_iter().any(contains_other_custom_path))
+}
+
+/// Returns whether `path` looks up rows of `rel` for fewer outer rows than `rel` has.
+pub fn has_selective_lookup(path: Pointer<Path>, rel: Rel) -> bool {
+    let inputs = copy_path(path).map_or(Vec::new(), |(_, inputs)| inputs);
+    let is_lookup = matches!(inputs[..], [outer, inner] if path.read().type_ == NodeTag::T_NestPath
+        && inner.read().parent == rel.as_ptr()
+        && !inner.read().param_info.is_null()
+        && outer.read().rows < rel.read().tuples);
+    is_lookup || (inputs.into_iter()).any(|input| has_selective_lookup(input, rel))
 }
 
 /// Returns the largest number of custom paths from `path` down to one of its leaves.
