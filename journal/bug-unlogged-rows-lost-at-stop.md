@@ -22,6 +22,8 @@ the files, and its next start uploads them if that record is still there. (4) Th
 an [unconfirmed stop](../docs/internals/writer.md#clean-stop). (5) The node does not exit while a standby runs. While it retries the upload, also after a restart, it reports the
 status `Ready`, on which the others do not campaign. A new status would have needed a new protocol version of the log nodes. (6) The 10 s end once the last session has exited.
 
+A tester of (5) cut the writer off from all log nodes too. It then saw no standby, and exited. That wait now counts a standby until some log node reports its absence.
+
 Letting the standby take over in (3) was rejected: it restores service by losing the rows.
 
 Two obstacles had ruled out saving files without the log. A backend cannot exit while its commit is undecided, but it need not: only the streamer ends that wait, so the streamer can write

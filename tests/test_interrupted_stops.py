@@ -326,6 +326,29 @@ def test_standby_waits_for_an_upload_that_outlasts_the_stop(start_cluster):
         writer.wait(timeout=120)
 
 
+def test_writer_that_reaches_no_log_node_still_waits_for_its_upload(start_cluster):
+    cluster = start_with_standby(start_cluster, "--config=writer.shutdown_timeout=14s")
+    cluster.start_node("writer2")
+    wait_for_standby(cluster, "writer2")
+    writer_pid = cluster.get_node("writer1").pid
+    has_exited = watch_processes([writer_pid])
+    # The writer learns of the standby within a few exchanges of statuses.
+    time.sleep(3)
+    cluster.kill_nodes(*LOG_NAMES)
+    cluster.set_store_faults(block_uploads=True)
+    os.kill(writer_pid, signal.SIGTERM)
+    wait_until(
+        lambda: has_exited() or "postponing the exit" in cluster.read_log("writer1"),
+        "writer1 exits or waits",
+    )
+    assert not has_exited()
+    cluster.set_store_faults()
+    wait_until(has_exited, "writer1 has exited")
+    for name in LOG_NAMES:
+        cluster.start_node(name)
+    assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
+
+
 def stop_both_writers_during_store_outage(start_cluster):
     cluster = start_with_standby(start_cluster, "--config=writer.shutdown_timeout=15s")
     cluster.query("DROP TABLE sessions")

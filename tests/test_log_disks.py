@@ -74,6 +74,8 @@ def fill_disks(directories, free_mib):
 def overflow_log_disks(cluster, directories):
     """The disks fill after the writer's last check, so the nodes must refuse a record."""
     pids = [node.pid for node in cluster.list_nodes("log")]
+    # A write that starts in a term's first MiB can use the reserved space.
+    cluster.query("SELECT pg_logical_emit_message(false, 'test', repeat('x', 2 << 20), true)")
     with cluster.connect() as connection, cluster.connect() as observer:
         [(start_lsn,)] = observer.execute("SELECT pg_current_wal_insert_lsn()")
         has_record = f"SELECT pg_current_wal_insert_lsn() - '{start_lsn}' > 16 << 20"

@@ -50,6 +50,8 @@ struct State {
     campaign_time: Duration,
     /// When another writer node last had a status.
     peer_time: Option<Duration>,
+    /// Like `peer_time`, but it does not expire while no log node answers.
+    possible_peer_time: Option<Duration>,
     /// Zero once a log node has sent the statuses of the other writer nodes.
     first_campaign_time: Duration,
     has_upload_priority: bool,
@@ -77,6 +79,7 @@ impl LeaseDriver {
                 postmaster_probe: None,
                 campaign_time: Duration::ZERO,
                 peer_time: None,
+                possible_peer_time: None,
                 first_campaign_time: read_boot_clock() + FIRST_STATUS_TIMEOUT,
                 has_upload_priority: has_pending_upload(node),
                 decision: Decision::default(),
@@ -109,9 +112,9 @@ impl LeaseDriver {
         self.state.lock().has_upload_priority
     }
 
-    pub(crate) fn has_standby(&self) -> bool {
-        let peer_time = self.state.lock().peer_time;
-        peer_time.is_some_and(|time| read_boot_clock() < time + STANDBY_LIFETIME)
+    /// Returns true also if a standby ran when the last log node stopped answering.
+    pub(crate) fn can_have_standby(&self) -> bool {
+        is_recent(self.state.lock().possible_peer_time)
     }
 
     /// Takes over a term that the node has just won.
@@ -160,6 +163,8 @@ impl LeaseDriver {
         let statuses_by_log_node = state.exchange.copy_peer_values();
         if !statuses_by_log_node.is_empty() {
             state.first_campaign_time = Duration::ZERO;
+        } else if is_recent(state.possible_peer_time) {
+            state.possible_peer_time = Some(now);
         }
         let peer_statuses = Vec::from_iter(statuses_by_log_node.into_values().flatten());
         state.has_upload_priority &= !peer_statuses.iter().any(|status| status.holds_term());
@@ -175,7 +180,7 @@ impl LeaseDriver {
             peer_statuses: &peer_statuses,
         };
         if !observation.peer_statuses.is_empty() {
-            state.peer_time = Some(now);
+            (state.peer_time, state.possible_peer_time) = (Some(now), Some(now));
         }
         let decision = state.owner.run_step(&observation, now);
         let previous = std::mem::replace(&mut state.decision, decision);
@@ -212,6 +217,10 @@ impl LeaseDriver {
     }
 }
 
+fn is_recent(peer_time: Option<Duration>) -> bool {
+    peer_time.is_some_and(|time| read_boot_clock() < time + STANDBY_LIFETIME)
+}
+
 /// The supervisor's handle to a term. If it is dropped without a release, the lease expires.
 pub(crate) struct HeldTerm {
     driver: Arc<LeaseDriver>,
@@ -240,7 +249,7 @@ impl HeldTerm {
     }
 
     pub(crate) fn has_standby(&self) -> bool {
-        self.driver.has_standby()
+        is_recent(self.driver.state.lock().peer_time)
     }
 
     /// No process of PostgreSQL may still be running.

@@ -366,8 +366,9 @@ impl Supervisor<'_> {
     /// process must exit afterwards, because the upload can still be running.
     fn upload_while_standby_waits(&self) {
         let driver = self.lease_driver.as_ref();
-        let is_awaited =
-            || driver.is_some_and(|driver| driver.has_upload_priority() && driver.has_standby());
+        let is_awaited = || {
+            driver.is_some_and(|driver| driver.has_upload_priority() && driver.can_have_standby())
+        };
         if !is_awaited() {
             return;
         }
