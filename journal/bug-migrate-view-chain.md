@@ -6,13 +6,12 @@
 
 **Cause.** No catalog has these dependencies. The order came from failed refreshes, and a handler hides the failure. One more pass corrected only one level.
 
-**Fix.** Views that can call a function are refreshed in passes, with a checksum before and after, until a pass changes nothing. That includes calls in row policies, and
-built-in functions that run a query. A view with `random()` always changes, but a chain has no more levels than views have changed, which bounds the passes.
+**Fix.** Once all views have rows, each one that can call a function is refreshed again, and the command asks the server which views that transaction has read. A view is repeated whenever one of those
+is refreshed after it. That includes calls in row policies, and built-in functions that run a query. The answer combines the transaction's locks with its scan counters, because a handler's rollback releases locks.
 
-Detecting the read of an empty view in the server would need only one pass, but would miss a function that tests `pg_matviews.ispopulated`. `pg_locks` does not show the read either: the handler's
-rollback releases the lock.
+The first fix refreshed these views in passes until their checksums stopped changing, with one pass allowed for each changed view. An independent tester (a model) showed that N views with
+`gen_random_uuid()` then took N passes: 95 s instead of 12 for 60 views. Detecting only the read of an empty view would miss a function that tests `pg_matviews.ispopulated`.
 
-**Cost.** Each pass reads such a view twice more. If one uses `now()`, there are three refreshes instead of two, and each further view with a volatile result can add one. The passes share a transaction,
-so the replaced rows stay until it ends. Not measured. A view that reads itself has no defined result, and gets that of the last pass.
+**Cost.** The repeated refreshes have one session each, and no parallel workers. A view of a chain can be refreshed once for each level below it. Views that read each other in a cycle have no defined result.
 
-**Test.** `test_chain_of_views_that_catch_errors_has_no_result_of_a_handler` in `tests/test_migrate_schemas.py`.
+**Test.** `test_chain_of_views_that_catch_errors_has_no_result_of_a_handler` and `test_volatile_views_that_read_no_other_are_refreshed_twice` in `tests/test_migrate_schemas.py`.

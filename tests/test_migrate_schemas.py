@@ -4,6 +4,7 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from harness.cluster import wait_until
 from harness.migration import COUNT_REPLICATION_OBJECTS, Migration, run_sql
 from harness.stock import run_stock_server
 
@@ -125,7 +126,9 @@ def test_chain_of_views_that_catch_errors_has_no_result_of_a_handler(cluster, st
     schema = """
         CREATE FUNCTION read_total(name text) RETURNS int LANGUAGE plpgsql AS $$
             DECLARE total int;
-            BEGIN EXECUTE 'SELECT total FROM public.' || name INTO total; RETURN total;
+            BEGIN EXECUTE 'SELECT total FROM public.' || name INTO total;
+                IF total < 0 THEN RAISE 'the total is negative'; END IF;
+                RETURN total;
             EXCEPTION WHEN OTHERS THEN RETURN -1; END$$;
         CREATE MATERIALIZED VIEW document AS
             SELECT query_to_xml('TABLE public.level1', false, true, '')::text WITH NO DATA;
@@ -144,6 +147,22 @@ def test_chain_of_views_that_catch_errors_has_no_result_of_a_handler(cluster, st
         query_to_xml LIKE '%<total>7<%' FROM volatile, level1, level2, level3, document"""
     assert run_sql(migration.source, query) == [(7, 7, 7, 7, True)]
     assert run_sql(migration.target, query) == [(7, 7, 7, 7, True)]
+
+
+def test_volatile_views_that_read_no_other_are_refreshed_twice(cluster, stock_dsn):
+    schema = """CREATE FUNCTION create_key() RETURNS uuid LANGUAGE plpgsql
+        AS $$BEGIN RAISE LOG 'created key %', 1; RETURN gen_random_uuid(); END$$;"""
+    view_count = 5
+    for index in range(view_count):
+        schema += f"CREATE MATERIALIZED VIEW keys{index} AS SELECT create_key();"
+    migration = Migration(cluster, stock_dsn, "volatile_views", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    wait_until(
+        lambda: cluster.read_log("writer1").count("created key 1") >= 2 * view_count,
+        "the log has the refreshes",
+    )
+    assert cluster.read_log("writer1").count("created key 1") == 2 * view_count
 
 
 def test_views_get_the_custom_settings_and_the_login_of_their_owners(cluster, stock_dsn):

@@ -1,17 +1,22 @@
 //! Refreshes the cluster's materialized views. PostgreSQL runs each view's query as its owner.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
 use crate::attempt::Attempt;
 use crate::server::Server;
-use crate::session::Session;
 
 /// The cluster's queries evaluate these expressions with its defaults, not with the refresh's settings.
 const REBUILD_EXPRESSION_INDEXES: &str = "
     SELECT format('REINDEX INDEX %s', indexrelid::regclass) FROM pg_index JOIN pg_class ON oid = indrelid
     WHERE relkind = 'm' AND (indexprs IS NOT NULL OR indpred IS NOT NULL) \\gexec";
+/// An error handler releases the locks of its block, but keeps the scan counters. Columnar scans have none.
+const SELECT_READ_VIEWS: &str = "
+    SELECT to_json(ARRAY(SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND (
+        oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
+        OR pg_stat_get_xact_numscans(oid) > 0
+        OR oid IN (SELECT indrelid FROM pg_index WHERE pg_stat_get_xact_numscans(indexrelid) > 0))))";
 
 #[derive(Deserialize)]
 struct View {
@@ -36,49 +41,36 @@ impl View {
         self.custom_setting_statements == other.custom_setting_statements
     }
 
-    /// Returns whether the refresh has changed the rows.
-    fn refresh_and_compare(&self, session: &mut Session) -> anyhow::Result<bool> {
-        let checksum_query = format!(
-            "SELECT count(*), sum(hashtextextended(ROW(item.*)::text COLLATE \"C\", 0)) FROM {} item",
-            self.name
-        );
-        let old_checksum =
-            session.query_row(&format!("{}{checksum_query}", self.setting_statements))?;
-        session.run_script(&format!("REFRESH MATERIALIZED VIEW {}", self.name))?;
-        Ok(session.query_row(&checksum_query)? != old_checksum)
+    /// Returns the names of the other views that the refresh has read. It has its own session, because
+    /// the scan counters include earlier transactions. Those of parallel workers are separate.
+    fn refresh_and_list_inputs(&self, target: &Server) -> anyhow::Result<Vec<String>> {
+        let output = target.run_script(&format!(
+            "{}{}
+            SET track_counts = on; SET max_parallel_workers_per_gather = 0;
+            BEGIN; REFRESH MATERIALIZED VIEW {};
+            SET quote_all_identifiers = on; {SELECT_READ_VIEWS}; COMMIT",
+            self.custom_setting_statements, self.setting_statements, self.name
+        ))?;
+        let mut names: Vec<String> = serde_json::from_str(&output)?;
+        names.retain(|name| *name != self.name);
+        Ok(names)
     }
 }
 
-/// Refreshes `views`, which is not empty, in passes, until none has rows from an outdated input.
-///
-/// A view that is outdated after a pass ends a chain of other views, with one changed view for each
-/// pass. That bounds the passes also if a view changes at every refresh. Refreshes that share
-/// a session also share a transaction, so that `now()` changes no view twice.
+/// Refreshes each of `views`, and repeats that if a view that it has read is refreshed later.
+/// Each pass completes one more level of a chain, so only a cycle reaches the limit.
 fn refresh_until_stable(target: &Server, views: &[&View]) -> anyhow::Result<()> {
-    let begin_session = |view: &View| {
-        let mut session = Session::open(target)?;
-        session.run_script(&format!("{}BEGIN", view.custom_setting_statements))?;
-        anyhow::Ok(session)
-    };
-    let (mut session, mut session_view) = (begin_session(views[0])?, views[0]);
-    let mut changed_names = BTreeSet::new();
-    for pass_count in 1..=views.len() {
-        let mut has_changed = false;
+    // It has the views that are up to date.
+    let mut inputs_by_name: BTreeMap<&str, Vec<String>> = BTreeMap::new();
+    for _ in 0..views.len() {
         for view in views {
-            if !view.can_share_session(session_view) {
-                session.run_script("COMMIT")?;
-                (session, session_view) = (begin_session(view)?, view);
+            if !inputs_by_name.contains_key(&*view.name) {
+                inputs_by_name.retain(|_, inputs| !inputs.contains(&view.name));
+                inputs_by_name.insert(&view.name, view.refresh_and_list_inputs(target)?);
             }
-            if view.refresh_and_compare(&mut session)? {
-                has_changed = true;
-                changed_names.insert(&view.name);
-            }
-        }
-        if !has_changed || pass_count > changed_names.len() {
-            break;
         }
     }
-    session.run_script("COMMIT").map(drop)
+    Ok(())
 }
 
 impl Attempt {

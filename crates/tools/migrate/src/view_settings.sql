@@ -29,12 +29,10 @@ WITH RECURSIVE view_inputs AS (
         'default_text_search_config', 'xmlbinary', 'xmloption', 'transform_null_equals')
 )
 SELECT oid::regclass AS name, relispopulated AS is_populated, (
-    -- The name of a text search configuration depends on the search path, which each block restores.
+    -- The name of a text search configuration depends on the search path, which is local to each block.
     -- As at a login, one that no longer exists is ignored. So is a locale that the writer's host lacks.
     SELECT string_agg(format('DO %L;', format(
-        'DECLARE original_path text := current_setting(''search_path'');
-        BEGIN PERFORM set_config(''search_path'', %L, true); PERFORM pg_catalog.set_config(%L, %L, false);
-        PERFORM pg_catalog.set_config(''search_path'', original_path, true); %s END',
+        'BEGIN PERFORM set_config(''search_path'', %L, true); PERFORM pg_catalog.set_config(%L, %L, false); %s END',
         replace(coalesce((SELECT value FROM role_settings WHERE name = 'search_path' AND setrole IN (0, login_role)
             ORDER BY setrole DESC, setdatabase DESC LIMIT 1), '"$user", public'), '"$user"', relowner::regrole::text),
         name,
