@@ -15,7 +15,8 @@ So every query of a rewrite but the first is planned as if unique indexes were d
 indexes of plain columns for each key that may have been written after its snapshot. A second visible row selects the row path.
 
 The first attempt used that search in both levels. A tester (a model) showed that the row path relies on the same index, as stock PostgreSQL
-does, and that the search ran index expressions as the reading role. The second covered only the top-level statements of `REPEATABLE READ`.
+does, and that the search ran index expressions as the reading role. The second covered only the top-level statements of `REPEATABLE READ`. A tester (a model) of the third showed that parallel workers
+planned the queries of functions with the key, so such a transaction now starts no workers.
 
 **Open.** In `READ COMMITTED`, a `STABLE` function that a later action of a rule calls shares that snapshot, and its plans on pages rely on the index. Noticing the row
 in that level would discard all cached plans after each concurrent update that is not HOT. Noticing it only during a rule is not enough,

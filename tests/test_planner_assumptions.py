@@ -161,6 +161,19 @@ def test_a_serializable_snapshot_can_see_a_deleted_key_and_its_own_insert(cluste
         assert {sql: connection.execute(sql).fetchone()[0] for sql in KEY_QUERIES} == KEY_QUERIES
 
 
+def test_a_function_in_a_parallel_plan_joins_a_deleted_key_and_its_own_insert(cluster):
+    cluster.query(LOANS_SQL.format(""))
+    with connect(cluster, "off") as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET debug_parallel_query = on")
+        connection.execute(f"""CREATE FUNCTION count_calls() RETURNS bigint STABLE PARALLEL SAFE
+            LANGUAGE sql AS '{LEFT_JOIN_SQL}'""")
+        cluster.query("DELETE FROM loans WHERE id = 7")
+        connection.execute("INSERT INTO loans VALUES (7)")
+        rows = connection.execute("SELECT count_calls()").fetchall()
+        connection.execute("ROLLBACK")
+        assert rows == [(201,)]
+
+
 def test_a_scan_after_a_write_evaluates_no_index_expression(cluster):
     cluster.query(LOANS_SQL.format(""))
     cluster.query("""
