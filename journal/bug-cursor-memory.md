@@ -7,7 +7,7 @@ its remaining rows exceeded `scan.spill_mib`.
 
 **Cause.** Cursor buffers were counted, but never refused. A recalled fragment could only finish into a spill file.
 
-**Fix.** Cursor buffers get half of the general pool. Beyond that, the node withholds a result's first batch, and refuses the scan at the second, so that it takes the row path.
+**Fix.** Cursor buffers get half of the general pool. Beyond that, the node withholds a result's first batch, and fails the scan at the second as at a memory limit, so that it takes the row path.
 A recalled fragment that cannot spill waits for its client. A grant that cannot do without its memory gets the error of a memory limit, for which `auto` and `prefer` take the row path.
 
 | Option for the recalled cursor | Verdict |
@@ -16,6 +16,9 @@ A recalled fragment that cannot spill waits for its client. A grant that cannot 
 | Restart the cursor, and remove the rows that it has returned | Not built. It needs a copy of those rows, in the same spill space |
 | Spill until only the last eighth of the space is left | Built first. In one of five test runs, the cursor's own current round of rows then could not spill, and it failed |
 | Spill until half of the space is full | Chosen |
+
+The first version answered with a refusal. An independent tester (a model) of scan nodes showed that one statement could then evaluate a top-N with ties on scan nodes and again on pages,
+with different rows. The error of a memory limit takes the row path only if that contradicts no earlier choice, and it now keeps the statement's later scans there.
 
 **Cost.** Beyond either limit, queries run on pages, or fail under `require`. A query that cannot partition its rows can still reach its own limit beside the cursor buffers.
 Like any query, a cursor still fails if the disk or the whole spill space is full. Its visibility bitmaps remain outside the limits, and so do the buffers of its fragments on nodes other than its coordinator.

@@ -1,7 +1,13 @@
 """Open cursors take bounded memory on a scan node, and neither fail nor block other queries."""
 
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
 import pytest
 from psycopg import errors
+
+from harness.cluster import wait_until
+from harness.writer import wait_for_wait_event
 
 ROW_COUNT = 500_000
 QUERY_MEMORY_MIB = 128
@@ -19,7 +25,8 @@ def cluster(start_module_cluster):
         "--set=cursor_tuple_fraction=1",
         "--set=statement_timeout=2min",
     )
-    cluster.query(f"""CREATE TABLE loans AS SELECT id, md5(id::text) AS name
+    cluster.query(f"""CREATE TABLE loans AS
+        SELECT id, md5(id::text) AS name, id % 2 AS region, id / 2 % 50 AS due_day
         FROM generate_series(1, {ROW_COUNT}) id; ANALYZE loans""")
     return cluster
 
@@ -52,8 +59,54 @@ def test_cursor_limit_refuses_only_results_of_several_batches(cluster):
         open_cursors(connection, QUERY_MEMORY_MIB)
         connection.execute("SET lakeshared.columnar = require")
         assert connection.execute("SELECT count(*) FROM loans").fetchall() == [(ROW_COUNT,)]
-        with pytest.raises(errors.FeatureNotSupported, match="open cursors"):
+        with pytest.raises(errors.InsufficientResources, match="open cursors"):
             connection.execute(ROWS_SQL)
+
+
+@pytest.mark.parametrize("starts_at_limit", [False, True])
+def test_cursor_limit_changes_no_choice_within_a_statement(cluster, starts_at_limit):
+    # The first and the last row choose among the same ties. The second one waits for the lock.
+    sql = """SELECT (SELECT md5(array_agg(id)::text)
+                     FROM (SELECT id FROM loans WHERE region = steps.region
+                           ORDER BY due_day LIMIT 22000) first_loans),
+                    pg_advisory_xact_lock_shared(lock_key)
+             FROM (VALUES (1, 1), (0, 2), (1, 3)) steps (region, lock_key)"""
+
+    def wait_for_idle_node():
+        wait_until(
+            lambda: not cluster.wait_for_report_field("scan1", "scan")["queries"],
+            "no cursor is open",
+        )
+
+    def reach_cursor_limit():
+        for cursor_count in [64, 4, 4, 4]:
+            open_cursors(
+                owners.enter_context(cluster.connect_to_reader(columnar="prefer")), cursor_count
+            )
+
+    wait_for_idle_node()
+    with (
+        cluster.connect(columnar="prefer") as analyst,
+        ThreadPoolExecutor() as executor,
+        cluster.connect() as locker,
+        ExitStack() as owners,
+    ):
+        locker.execute("SELECT pg_advisory_lock(2)")
+        if starts_at_limit:
+            reach_cursor_limit()
+        result = executor.submit(lambda: analyst.execute(sql).fetchall())
+        wait_for_wait_event(locker, analyst.info.backend_pid, "advisory")
+        if starts_at_limit:
+            owners.close()
+            wait_for_idle_node()
+        else:
+            reach_cursor_limit()
+        locker.execute("SELECT pg_advisory_unlock(2)")
+        if starts_at_limit:
+            assert result.result()[0] == result.result()[2]
+        else:
+            with pytest.raises(errors.InsufficientResources, match="open cursors"):
+                result.result()
 
 
 def test_query_that_needs_memory_fails_no_cursor_of_another_session(start_cluster):

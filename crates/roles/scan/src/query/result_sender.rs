@@ -1,7 +1,7 @@
 //! Limits the results that can wait for their clients, as those of open cursors do.
 
 use lakeshared_engine::ExecutionContext;
-use lakeshared_plan::{QueryId, ResultBatch, ScanError};
+use lakeshared_plan::{MEMORY_LIMIT_REASON, QueryId, ResultBatch, ScanError};
 
 use super::QueryServer;
 
@@ -16,7 +16,8 @@ type Result<T> = std::result::Result<T, ScanError>;
 
 impl QueryServer {
     /// Calls `execute`, and passes its batches to `send_batch`. Without free cursor memory, a result
-    /// of several batches is refused before its first batch, so that it can take the row path.
+    /// of several batches fails before its first batch, so that it can take the row path. The error is no
+    /// refusal, because the same query can succeed earlier or later in its statement.
     pub(super) fn send_result<T>(
         &self,
         id: &QueryId,
@@ -25,13 +26,12 @@ impl QueryServer {
         execute: impl FnOnce(&mut dyn FnMut(ResultBatch) -> Result<()>) -> Result<T>,
     ) -> Result<T> {
         let mut buffers = context.create_cursor_reservation();
-        let (mut is_admitted, mut withheld_batch) = (false, None);
+        let (mut is_admitted, mut is_rejected, mut withheld_batch) = (false, false, None);
         let result = execute(&mut |batch| {
             if withheld_batch.is_some() {
-                return Err(ScanError::Refused(
-                    "open cursors use all of their part of scan.total_query_memory_mib on a scan node"
-                        .to_owned(),
-                ));
+                // After the error of a memory limit, the engine could try another plan.
+                is_rejected = true;
+                return Err(ScanError::Cancelled);
             }
             if !is_admitted {
                 buffers.grow(CURSOR_BUFFER_BYTES)?;
@@ -44,6 +44,12 @@ impl QueryServer {
             }
             send_batch(batch)
         });
+        if is_rejected {
+            return Err(ScanError::Overloaded(format!(
+                "{MEMORY_LIMIT_REASON}, because open cursors use their part of \
+                 scan.total_query_memory_mib on a scan node"
+            )));
+        }
         // The rows before an error of the query are part of its result.
         if let (Some(batch), Ok(_) | Err(ScanError::Sql { .. })) = (withheld_batch, &result) {
             send_batch(batch)?;

@@ -161,6 +161,10 @@ impl ColumnarScan {
                     && MODE.get() != ColumnarMode::Require
                     && !self.may_contradict_choice() =>
             {
+                // Cursors can free the memory, and scan nodes could then contradict the pages.
+                if self.identify_choice().is_some() {
+                    UNAVAILABLE_STATEMENT_TIME.set(get_statement_time());
+                }
                 self.use_row_path(reason)
             }
             ScanError::Unavailable(reason)
