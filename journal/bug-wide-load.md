@@ -16,7 +16,10 @@
 | Delay only batches | Built first. A load that committed every 500 rows still outran the node |
 | Also delay short transactions, at a longer lag and only in sessions that write fast | Chosen |
 
+The first version kept delaying a transaction while another session waited for its locks. An independent tester (a model) of scan nodes measured one-row updates of up to 9.5 s
+while a restarted node caught up. The delay now yields to lock waits, and that script's longest update took 0.9 s.
+
 **Cost.** Such a load runs at the scan nodes' speed. A scan node that stops while it lags delays batches for up to one more second, and one that is cut off from the log for up to two.
-Sessions of short transactions keep 256 KiB/s each, so enough of them together can still outrun the nodes. The scan protocol has version 9, and older nodes slow nothing.
+Sessions of short transactions keep 256 KiB/s each, so enough of them together can still outrun the nodes. So can one large transaction while a session waits for a lock. The scan protocol has version 9, and older nodes slow nothing.
 
 **Test.** `tests/test_scan_pacing.py`. It replaces an expected failure that compared the CPU times of the node and the writer, which assumed the first option.

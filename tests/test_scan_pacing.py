@@ -1,11 +1,12 @@
 """A load that scan nodes cannot follow is slowed, and a paused scan node slows none."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
 from harness.cluster import parse_lsn, wait_until
-from harness.writer import pause_processes
+from harness.writer import pause_processes, wait_for_wait_event
 
 COLUMN_COUNT = 1000
 ROW_COUNT = 600_000
@@ -46,12 +47,35 @@ def test_scan_node_has_applied_most_of_a_wide_load_at_its_end(cluster, transacti
         assert get_applied_lsn(cluster) - start_lsn > 0.6 * (end_lsn - start_lsn)
 
 
-def test_load_finishes_while_a_lagging_scan_node_is_paused(cluster):
-    start_lsn = get_insert_lsn(cluster)
-    with cluster.connect() as connection, ThreadPoolExecutor() as executor:
-        # At the lowest rate for scan nodes, the rest of the load would take five minutes.
-        connection.execute("SET statement_timeout = '2min'")
-        load = executor.submit(load_rows, connection, ROW_COUNT)
+@pytest.mark.parametrize("event", ["pause", "lock_wait"])
+def test_delays_end_when_the_scan_node_is_paused_or_a_session_waits_for_the_load(cluster, event):
+    cluster.query("CREATE TABLE loans AS SELECT 0 AS balance")
+    start_lsn, update = get_insert_lsn(cluster), "UPDATE loans SET balance = balance + 1"
+    with (
+        cluster.connect() as loader,
+        cluster.connect() as observer,
+        ThreadPoolExecutor() as executor,
+        ExitStack() as stack,
+    ):
+        pid, undelayed_count = loader.info.backend_pid, 0
+
+        def has_run_without_delays():
+            nonlocal undelayed_count
+            sql = "SELECT wait_event FROM pg_stat_activity WHERE pid = %s"
+            is_delayed = observer.execute(sql, [pid]).fetchone() == ("WalThrottle",)
+            undelayed_count = 0 if is_delayed else undelayed_count + 1
+            return undelayed_count == 30
+
+        load = executor.submit(
+            loader.execute,
+            f"{update}; INSERT INTO features (id) SELECT generate_series(1, 100000000)",
+        )
+        stack.callback(loader.cancel)
         wait_until(lambda: get_insert_lsn(cluster) > start_lsn + (25 << 20), "the load has begun")
-        with pause_processes([cluster.get_node("scan1").pid]):
-            load.result()
+        wait_for_wait_event(observer, pid, "WalThrottle")
+        if event == "pause":
+            stack.enter_context(pause_processes([cluster.get_node("scan1").pid]))
+        else:
+            executor.submit(cluster.query, update)
+        wait_until(has_run_without_delays, "the load is no longer delayed")
+        assert not load.done()

@@ -127,7 +127,9 @@ pub(crate) fn delay_transaction() {
     if is_bulk_transaction()
         && let Some(end_time) = take_delay_end_time()
     {
-        wait_while(end_time, are_scan_nodes_lagging);
+        wait_while(end_time, || {
+            are_scan_nodes_lagging() && !bulk_rate::has_long_lock_wait()
+        });
     }
     let mut limit_wait = LimitWait::default();
     while lsn > get_limit_lsn() && !is_interrupted() {
