@@ -1,11 +1,14 @@
 //! A masked plan fails, or returns rows that do not depend on the values that failed.
 
 use lakeshared_plan::ComparisonOperator::Equal;
-use lakeshared_plan::DataType::{Bool, Int4, OpaqueBytes};
+use lakeshared_plan::DataType::{self, Bool, Int4, OpaqueBytes, Text};
 use lakeshared_plan::Expression::{self, Column};
-use lakeshared_plan::{MaskScope, Plan, RowConsumer, ScalarFunction, ScanError, mask_errors};
+use lakeshared_plan::{
+    ErrorFunction, MaskScope, Plan, RowConsumer, ScalarFunction, ScanError, mask_errors,
+};
 use lakeshared_types::Datum;
 
+use super::builders::{create_constant, encode_text};
 use super::determinism::add_addresses;
 use super::harness::{create_context, run_plan, run_with_sink};
 use super::reference::interpret_plan;
@@ -13,6 +16,7 @@ use super::staged_generator::{StagedGenerator, TYPES};
 use super::stages::{format_rows, sort_rows};
 use crate::break_ties_by_identity;
 
+const RAISED_ERROR: &str = "22000injected";
 const CURSOR: RowConsumer = RowConsumer {
     has_filter: false,
     can_stop_early: true,
@@ -23,17 +27,18 @@ const CURSOR: RowConsumer = RowConsumer {
 enum Fault {
     Error,
     MissingValue,
+    RaisedError,
     Null,
     OriginalValue,
 }
 
-/// Makes expressions of each operator fail for some rows, and adds such an expression to each scan.
-fn inject_faults(plan: &mut Plan, fault: Fault, generator: &mut StagedGenerator) {
-    for input in plan.list_inputs_mut() {
-        inject_faults(input, fault, generator);
-    }
+/// The result makes a value of the given type faulty in some rows, which the given column selects.
+fn create_fault_injector(
+    fault: Fault,
+    generator: &mut StagedGenerator,
+) -> impl Fn(&Expression, DataType, usize) -> Expression + use<> {
     let faulty_value = Expression::from_word(Int4, generator.choose(&[-20, 2, 11, 30, 99]));
-    let add_fault = |value: &Expression, data_type, column_index| {
+    move |value, data_type, column_index| {
         let replacement = match fault {
             Fault::Error => {
                 let zero = Expression::from_word(Int4, 0);
@@ -50,23 +55,57 @@ fn inject_faults(plan: &mut Plan, fault: Fault, generator: &mut StagedGenerator)
                 },
                 Vec::new(),
             ),
+            Fault::RaisedError => {
+                let error = create_constant(Text, encode_text(RAISED_ERROR));
+                ErrorFunction::Raise.build_call(vec![value.clone(), error])
+            }
             Fault::Null => Expression::from_null(data_type),
             Fault::OriginalValue => value.clone(),
         };
         let is_faulty = Column(column_index).compare_with(Equal, faulty_value.clone());
         replacement.guard_with(is_faulty, value.clone())
+    }
+}
+
+/// Makes one column of `scan` fail for some rows, or a condition if `index` is beyond its columns.
+fn inject_scan_fault(
+    scan: &mut Plan,
+    index: usize,
+    add_fault: impl Fn(&Expression, DataType, usize) -> Expression,
+) {
+    *scan = match TYPES.get(index) {
+        Some(&data_type) => {
+            let mut columns = Vec::from_iter((0..TYPES.len()).map(Column));
+            columns[index] = add_fault(&Column(index), data_type, 2);
+            scan.clone().add_projection(columns)
+        }
+        None => {
+            (scan.clone()).add_filter(vec![add_fault(&Expression::from_boolean(true), Bool, 2)])
+        }
     };
-    let mut columns = Vec::from_iter((0..TYPES.len()).map(Column));
+}
+
+fn inject_faults_in_each_scan(plan: &mut Plan, fault: Fault, generator: &mut StagedGenerator) {
+    if !matches!(plan, Plan::Scan(_)) {
+        let inputs = plan.list_inputs_mut().into_iter();
+        return inputs.for_each(|input| inject_faults_in_each_scan(input, fault, generator));
+    }
+    let add_fault = create_fault_injector(fault, generator);
+    inject_scan_fault(plan, generator.choose(&[5, 5, 5, 0, 1, 2, 3, 4]), add_fault);
+}
+
+/// Makes expressions of each operator fail for some rows, and adds such an expression to each scan.
+fn inject_faults(plan: &mut Plan, fault: Fault, generator: &mut StagedGenerator) {
+    for input in plan.list_inputs_mut() {
+        inject_faults(input, fault, generator);
+    }
+    let add_fault = create_fault_injector(fault, generator);
     let mut operands = Vec::new();
     match plan {
         Plan::Scan(_) => {
             let index = generator.choose(&[0, 1, 2, 3, 4, 5, 5, 5, 6, 6, 6, 6]);
-            if let Some(&data_type) = TYPES.get(index) {
-                columns[index] = add_fault(&Column(index), data_type, 2);
-                *plan = plan.clone().add_projection(columns);
-            } else if index == TYPES.len() {
-                let predicate = add_fault(&Expression::from_boolean(true), Bool, 2);
-                *plan = plan.clone().add_filter(vec![predicate]);
+            if index <= TYPES.len() {
+                inject_scan_fault(plan, index, &add_fault);
             }
         }
         Plan::HashJoin {
@@ -126,22 +165,41 @@ fn count_seeds() -> u64 {
     1500 * std::env::var("ENGINE_SEED_FACTOR").map_or(1, |text| text.parse().unwrap())
 }
 
-fn assert_injected_error(error: &ScanError, seed: u64) {
-    let expected = [&b"22012division by zero"[..], b"LS0010"][seed as usize % 2];
-    assert_eq!(*error, ScanError::from_row_error(expected), "seed {seed}");
+#[test]
+fn masked_errors_never_change_a_result() {
+    check_masked_results(generate_faulty_plans, ["22012division by zero", "LS0010"]);
 }
 
 #[test]
-fn masked_errors_never_change_a_result() {
+fn masked_errors_of_each_scan_change_no_column() {
+    let generate_plans = |seed| {
+        let mut generator = StagedGenerator::new(seed);
+        let plan = generator.generate_plan(1 + seed as usize % 3);
+        let plans = [Fault::RaisedError, Fault::Null, Fault::OriginalValue].map(|fault| {
+            let mut plan = plan.clone();
+            inject_faults_in_each_scan(&mut plan, fault, &mut StagedGenerator::new(seed));
+            plan
+        });
+        (generator, plans)
+    };
+    check_masked_results(generate_plans, [RAISED_ERROR; 2]);
+}
+
+/// `expected_errors` are those of the even and of the odd seeds.
+fn check_masked_results(
+    generate_plans: fn(u64) -> (StagedGenerator, [Plan; 3]),
+    expected_errors: [&str; 2],
+) {
     let (seed_count, mut masked_count, mut failure_count) = (count_seeds(), 0, 0);
     for seed in 0..seed_count {
-        let (generator, [plan, alternatives @ ..]) = generate_faulty_plans(seed);
+        let (generator, [plan, alternatives @ ..]) = generate_plans(seed);
         for scope in [MaskScope::StreamingOperators, MaskScope::AllOperators] {
             let masked = mask_errors(&plan, scope, RowConsumer::default()).unwrap();
             let rows = match run_plan(&masked.plan, &generator.tables, 2) {
                 Ok(rows) => sort_rows(&TYPES, rows),
                 Err(error) => {
-                    assert_injected_error(&error, seed);
+                    let expected = expected_errors[seed as usize % 2].as_bytes();
+                    assert_eq!(error, ScanError::from_row_error(expected), "seed {seed}");
                     failure_count += 1;
                     continue;
                 }
