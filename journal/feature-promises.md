@@ -131,4 +131,5 @@ No seeded bug targets the new clients. Constructed histories violate `unlogged_t
 
 `test_cursor_returns_each_row_once_after_cache_files_are_lost` and `test_cached_pages_do_not_return_after_a_truncation` had each failed once, and the output was lost.
 Each passed 21 of 21 runs, at load averages of 66 to 139. The first also passed 6 runs that corrupted the files late, slowly, or during fetches. It fails its last
-assertion, with correct rows, if the table has been imaged, since no local file then exists. Nothing showed that this happens by itself, so both causes are unknown.
+assertion, with correct rows, if the table has been imaged, since no local file then exists. Nothing showed that this happens by itself, so both causes were unknown.
+They were found later, for the [first](bug-cache-loss-tests.md) and probably for the [second](bug-truncation-wait-in-tests.md).

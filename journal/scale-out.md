@@ -99,4 +99,14 @@ All nodes started empty under 128 to 192 clients, and the store's machine sent 7
 The limiter has since moved to the object store client, and reads of log files have an instance of their own, so that they never queue behind columns. A call waits for one
 permit at a time, and a scan's timeout restarts whenever a download ends at the limit. One empty node then summed a table with 43 MiB of log files through a proxy
 that shared 1 MB/s among all connections. Before, the scan failed after 46 s with "still loading". Now it answered after 47 s, with 393 connections instead of 493.
-That is one run each, and does not separate the limit from the timeout. Sixteen nodes were not run again.
+That is one run each, and does not separate the limit from the timeout.
+
+Many empty nodes were later run on one busy machine, behind a proxy that shared 4 MB/s among all of their connections. The table had 500,000 rows, 17 MB of images and 21 MB of log files.
+Each node had four clients, which each ran three scans under `require`.
+
+| Nodes | Blocks in a stripe | Failed scans | First and last answer | Downloaded | Connections |
+|---|---|---|---|---|---|
+| 8 | 256 | 0 of 96 | 26 and 55 s | 156 MB | 176 |
+| 16 | 16 | 0 of 192 | 60 and 103 s | 322 MB | 7,251 |
+
+Each is one run, without writes. A first run with 16 nodes exhausted the proxy's 1,024 descriptors, so that it accepted no connections, and 184 scans failed.

@@ -142,31 +142,58 @@ def delete_cache_directories(data_directory):
 
 @pytest.mark.parametrize("damage_cache", [corrupt_cache_files, delete_cache_directories])
 def test_scans_succeed_after_cache_files_are_lost(cluster, connection, damage_cache):
-    restart_from_images(cluster)
-    cluster.query("UPDATE entries SET amount = amount + 1 WHERE id % 3 > 0")
-    assert compare_scan_paths(connection, QUERIES) == []
+    def check_queries_after_damage():
+        assert compare_scan_paths(connection, QUERIES) == []
+        for name, sql in QUERIES.items():
+            wait_for_eviction(cluster)
+            damage_cache(cluster.get_node("scan1").data_directory)
+            assert compare_scan_paths(connection, {name: sql}) == []
+
     reload_count = cluster.read_log("scan1").count("reopening damaged stripes")
-    for name, sql in QUERIES.items():
-        wait_for_eviction(cluster)
-        damage_cache(cluster.get_node("scan1").data_directory)
-        assert compare_scan_paths(connection, {name: sql}) == []
+    check_queries_after_damage()
     assert cluster.read_log("scan1").count("reopening damaged stripes") > reload_count
+    restart_from_images(cluster)
+    # These deletions exceed the memory, so the node may close a stripe before its files are read.
+    cluster.query("UPDATE entries SET amount = amount + 1 WHERE id % 3 > 0")
+    check_queries_after_damage()
 
 
-def test_cursor_returns_each_row_once_after_cache_files_are_lost(cluster, connection):
-    # The result exceeds all buffers between the scan node and the client.
-    sql = f"SELECT id, {' || '.join(['label'] * 8)} FROM entries"
-    assert connection.execute("SELECT count(*) FROM entries").fetchall() == [(ROW_COUNT,)]
-    wait_for_eviction(cluster)
-    reload_count = cluster.read_log("scan1").count("reopening damaged stripes")
-    with connection.transaction(), connection.cursor("entry_rows") as cursor:
-        rows = cursor.execute(sql).fetchmany(1000)
-        corrupt_cache_files(cluster.get_node("scan1").data_directory)
-        rows += cursor.fetchall()
+def test_cursor_returns_each_row_once_after_cache_files_are_lost(cluster):
+    # Storage also publishes after an amount of WAL, which this table alone does not reach.
+    cluster.flush()
+    # The result exceeds all buffers between the scan node and the backend. It must be stored,
+    # because the backend computes a select list.
+    cluster.query(f"""DROP TABLE IF EXISTS entries; CREATE TABLE entries AS
+        SELECT id, repeat(md5(id::text), 8) AS label FROM generate_series(1, {ROW_COUNT}) id""")
+    with cluster.connect(columnar="require") as connection:
+        assert connection.execute("SELECT count(*) FROM entries").fetchall() == [(ROW_COUNT,)]
+        wait_for_eviction(cluster)
+        reload_count = cluster.read_log("scan1").count("reopening damaged stripes")
+        with connection.transaction(), connection.cursor("entry_rows") as cursor:
+            rows = cursor.execute("SELECT id, label FROM entries").fetchmany(1000)
+            corrupt_cache_files(cluster.get_node("scan1").data_directory)
+            rows += cursor.fetchall()
     assert sorted(rows) == [
         (id, hashlib.md5(str(id).encode()).hexdigest() * 8) for id in range(1, ROW_COUNT + 1)
     ]
     assert cluster.read_log("scan1").count("reopening damaged stripes") > reload_count
+
+
+def test_open_segments_of_a_slow_load_evict_no_tail(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        f"--config=scan.table_memory_mib={TABLE_MEMORY_MIB}",
+        "--config=storage.flush_interval=1h",
+    )
+    columns = ", ".join(f"id AS copy_{index}" for index in range(10))
+    cluster.query(f"""CREATE TABLE entries AS SELECT {columns} FROM generate_series(1, 200000) id
+        WHERE id % 1000 > 0 OR pg_sleep(0.03) IS NOT NULL""")
+    cluster.query("CREATE TABLE events ()")
+    with cluster.connect(columnar="require") as connection:
+        # It waits for the load's WAL, and opens no stripe of `entries`.
+        connection.execute("SELECT count(*) FROM events")
+    tables = [table for shard in get_scan_status(cluster)["shards"] for table in shard["tables"]]
+    assert sum(table["tail_row_count"] for table in tables) == 200_000
 
 
 def test_zone_maps_skip_segments_of_images_and_of_the_tail(cluster, connection):

@@ -24,23 +24,18 @@ enum Candidate {
 /// node's limits, it evicts the least recently scanned stripes and views.
 pub fn account_for_memory(shard: &Shard) {
     let (store, mut state) = (&shard.resources.store, shard.state.lock());
-    // Only sealed segments can be evicted.
+    let max_overhead_bytes = store.get_limits().memory_bytes / OVERHEAD_MEMORY_DIVISOR;
     let is_over_limit = store.is_over_memory_limit();
-    let mut overhead_bytes = 0;
-    for (_, table) in state.catalog.list_tables() {
-        if is_over_limit {
-            table.seal_open_segment();
-        }
-        overhead_bytes += table.measure_size().overhead_bytes;
-    }
-    let views = state.catalog.views.values();
-    overhead_bytes += (views.map(|view| view.measure_size().overhead_bytes)).sum::<usize>();
-    drop(state);
+    let mut overhead_bytes = state.measure_overhead();
     let mut charge = shard.overhead_charge.lock();
     *charge = store.charge_overhead(0);
+    // Only sealed segments can be evicted. Sealing is also cheaper than reopening a stripe.
+    if is_over_limit || store.get_overhead_bytes() + overhead_bytes > max_overhead_bytes {
+        (state.catalog.list_tables()).for_each(|(_, table)| table.seal_open_segment());
+        overhead_bytes = state.measure_overhead();
+    }
     *charge = store.charge_overhead(overhead_bytes);
-    drop(charge);
-    let max_overhead_bytes = store.get_limits().memory_bytes / OVERHEAD_MEMORY_DIVISOR;
+    drop((charge, state));
     let needs_memory = store.get_overhead_bytes() > max_overhead_bytes;
     if needs_memory || store.is_exhausted() {
         evict_stripes(shard, needs_memory);
@@ -74,6 +69,15 @@ fn evict_stripes(shard: &Shard, needs_memory: bool) {
 }
 
 impl ShardState {
+    fn measure_overhead(&mut self) -> usize {
+        let tables = self.catalog.list_tables();
+        let table_bytes: usize = tables
+            .map(|(_, table)| table.measure_size().overhead_bytes)
+            .sum();
+        let views = self.catalog.views.values();
+        table_bytes + (views.map(|view| view.measure_size().overhead_bytes)).sum::<usize>()
+    }
+
     /// Returns each candidate with its last use. A tail keeps the records that log files lack unless
     /// `is_exhausted`, because reading them again takes all of the shard's unpublished WAL.
     fn list_candidates(
