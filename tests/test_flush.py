@@ -7,8 +7,9 @@ from contextlib import contextmanager
 
 import pytest
 
-from harness.cluster import get_program
+from harness.cluster import get_program, wait_until
 from harness.store_proxy import record_store_requests
+from harness.writer import pause_processes
 
 OPTIONS = [
     "--store-latency-ms=0..2",
@@ -39,11 +40,15 @@ def test_flush_of_images_outlasts_its_timeout_only_with_progress(start_cluster, 
     cluster.flush(image_all_stripes=True)
     [(relation,)] = cluster.query("SELECT pg_relation_filenode('payments')")
     is_blocked = threading.Event()
-    allowed_paths = []
+    is_first_stripe_allowed = threading.Event()
 
     def is_forwarded(request):
         is_image = request.method == "PUT" and re.search(f"{relation}.*parquet", request.path)
-        return not (is_image and is_blocked.is_set()) or request.path in allowed_paths
+        is_allowed = is_first_stripe_allowed.is_set() and re.search(r"/0+\W[^/]*$", request.path)
+        return not (is_image and is_blocked.is_set()) or is_allowed
+
+    def count_images():
+        return cluster.wait_for_report_field("storage1", "shards")[0]["parquet_image_count"]
 
     timeout_path = cluster.directory / "short-timeout.toml"
     timeout_path.write_text(
@@ -51,7 +56,7 @@ def test_flush_of_images_outlasts_its_timeout_only_with_progress(start_cluster, 
     )
     cluster.kill_nodes("storage1")
     with (
-        record_store_requests(cluster, is_forwarded) as (config_path, requests),
+        record_store_requests(cluster, is_forwarded) as (config_path, _),
         cluster.run_node_process("storage1", config_path),
     ):
         is_blocked.set()
@@ -60,9 +65,15 @@ def test_flush_of_images_outlasts_its_timeout_only_with_progress(start_cluster, 
         with start_command(timeout_path, "flush", "--image") as process:
             assert "more stripes to image" in process.stderr.readline()
             if has_progress:
-                allowed_paths.append(next(item.path for item in requests if not is_forwarded(item)))
+                # The command is paused, so that the progress need not fit in one timeout.
+                with pause_processes([process.pid]):
+                    image_count = count_images()
+                    is_first_stripe_allowed.set()
+                    wait_until(lambda: count_images() > image_count, "one image is published")
                 assert "more stripes to image" in process.stderr.readline()
-                is_blocked.clear()
+                with pause_processes([process.pid]):
+                    is_blocked.clear()
+                    cluster.flush(image_all_stripes=True)
             output = process.stderr.read()
             assert (process.wait() == 0) == has_progress, output
             assert has_progress or "the flush is in progress" in output
