@@ -11,6 +11,6 @@ Binary replication is no alternative, because `xml_send` also rewrites the decla
 
 **Cost.** A database with such values must rewrite them first. `check` reads the tables with an `xml` column.
 
-**Open.** Other values with an inexact text form change as they do in `pg_dump`: `xml` in a composite type, the grouping of a `tsquery`, and the digits of a `seg`.
+**Open.** Other values with an inexact text form change as they do in `pg_dump`: `xml` in a composite type or an array of a domain, the grouping of a `tsquery`, and the digits of a `seg`.
 
 **Test.** `test_xml_values_that_the_copy_would_change_are_refused` in `tests/test_migrate_schemas.py`. `test_value_with_an_inexact_text_form_is_kept` is an expected failure.

@@ -186,6 +186,21 @@ def test_views_get_the_custom_settings_and_the_login_of_their_owners(cluster, st
     ]
 
 
+def test_view_gets_a_custom_setting_of_the_server(cluster):
+    schema = """CREATE MATERIALIZED VIEW regions
+        AS SELECT current_setting('app.region', true) AS region, current_setting('app.unit', true);
+        ALTER DATABASE server_setting SET app.unit = 'cents'"""
+    with run_stock_server() as dsn:
+        with psycopg.connect(dsn, autocommit=True) as connection:
+            for name in ["app.region", "app.unit"]:
+                connection.execute(f"ALTER SYSTEM SET {name} = 'eu'")
+            connection.execute("SELECT pg_reload_conf()")
+        migration = Migration(cluster, dsn, "server_setting", schema)
+        migration.run_command("start")
+        migration.run_command("cut-over")
+        assert run_sql(migration.target, "TABLE regions") == [("eu", "cents")]
+
+
 def test_keyless_table_loses_the_row_that_the_source_deletes(cluster, stock_dsn):
     schema = """CREATE TABLE terms (period interval, rate numeric);
         ALTER TABLE terms REPLICA IDENTITY FULL;
@@ -224,7 +239,10 @@ def test_constraints_that_old_rows_violate_do_not_affect_the_copy(cluster, stock
 
 @pytest.mark.parametrize("job_count", [0, 2])
 def test_xml_values_that_the_copy_would_change_are_refused(cluster, stock_dsn, job_count):
-    schema = "CREATE TABLE contracts (id int PRIMARY KEY, body xml, drafts xml[])"
+    schema = """CREATE DOMAIN documents xml[];
+        CREATE TABLE contracts (id int PRIMARY KEY, body xml, drafts documents,
+            note text DEFAULT '<?xml version="1.0"?><note/>',
+            parsed xml GENERATED ALWAYS AS (XMLPARSE(DOCUMENT note)) STORED)"""
     migration = Migration(cluster, stock_dsn, f"xml{job_count}", schema)
     document = """'<?xml version="1.0" encoding="UTF-8"?>\n<loan/>'::xml"""
     run_sql(migration.source, f"INSERT INTO contracts VALUES (1, NULL, ARRAY[{document}])")
@@ -237,7 +255,7 @@ def test_xml_values_that_the_copy_would_change_are_refused(cluster, stock_dsn, j
         migration.run_command("cut-over", f"--comparison-jobs={job_count}")
     run_sql(migration.source, "UPDATE contracts SET body = ltrim(format('%s', body), chr(10))::xml")
     migration.run_command("cut-over", f"--comparison-jobs={job_count}")
-    migration.check_equal_rows("SELECT body::text, drafts::text[] FROM contracts")
+    migration.check_equal_rows("SELECT body::text, drafts::text[], parsed::text FROM contracts")
 
 
 @pytest.mark.xfail(reason="replication sends text, which omits the grouping of a tsquery")
@@ -340,7 +358,8 @@ def test_check_lists_what_cannot_be_replicated(cluster, stock_dsn):
         REFRESH MATERIALIZED VIEW base WITH NO DATA;
         CREATE DOMAIN file text CHECK (pg_read_file(VALUE) <> '');
         ALTER DOMAIN file OWNER TO designer; CREATE TYPE color AS ENUM ();
-        CREATE TABLE paints (shade color) PARTITION BY HASH (shade)"""
+        CREATE TABLE paints (shade color) PARTITION BY HASH (shade);
+        CREATE TABLE mixes (shades color[]) PARTITION BY HASH (shades)"""
     with pytest.raises(RuntimeError) as error:
         Migration(cluster, stock_dsn, "obstacles", schema).run_command("check")
     message = str(error.value)
@@ -352,6 +371,7 @@ def test_check_lists_what_cannot_be_replicated(cluster, stock_dsn):
         "table public.items cannot execute public.is_name",
         "view public.base is not populated",
         "table public.paints is partitioned by the hash of an enum",
+        "table public.mixes is partitioned by the hash of an enum",
     ]:
         assert expected_text in message
     assert "is_name(text) uses" not in message

@@ -33,7 +33,9 @@ UNION ALL
 SELECT DISTINCT format('table %s is partitioned by the hash of an enum, which differs on each server;'
     ' partition it by a list, or by another column', partrelid::regclass)
 FROM pg_partitioned_table JOIN pg_opclass ON pg_opclass.oid = ANY (partclass)
-WHERE partstrat = 'h' AND opcintype = 'anyenum'::regtype
+WHERE partstrat = 'h' AND (opcintype = 'anyenum'::regtype OR EXISTS (
+    SELECT FROM pg_attribute JOIN pg_type ON typarray = atttypid
+    WHERE attrelid = partrelid AND attnum = ANY (partattrs) AND typtype = 'e'))
 UNION ALL
 SELECT format('the event trigger %I would fire for the migration''s own commands; run ALTER EVENT TRIGGER %1$I ENABLE', evtname)
 FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') AND current_setting('event_triggers', true) IS NULL

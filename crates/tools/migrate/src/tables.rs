@@ -15,8 +15,8 @@ const SELECT_TABLES: &str = "
         ARRAY(SELECT json_build_array(attname, attgenerated <> '') FROM pg_attribute
             WHERE attrelid = pg_class.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS columns,
         (SELECT coalesce(json_object_agg(attname, CASE typcategory WHEN 'A' THEN 'text[]' ELSE 'text' END), '{}')
-            FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid WHERE attrelid = pg_class.oid
-                AND (typoutput = 'xml_out'::regproc OR atttypid = 'xml[]'::regtype)) AS xml_casts,
+            FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid WHERE attrelid = pg_class.oid AND attgenerated = ''
+                AND (typoutput = 'xml_out'::regproc OR 'xml[]'::regtype IN (atttypid, typbasetype))) AS xml_casts,
         pg_class.oid IN (
             SELECT table_oid FROM (
                 SELECT 'pg_class'::regclass, indexrelid, indrelid FROM pg_index
@@ -44,7 +44,7 @@ pub(crate) struct Table {
     pub(crate) block_count: u64,
     /// The name of each, and whether it is generated.
     columns: Vec<(String, bool)>,
-    /// For each column of `xml` values, the type that shows them as they are stored.
+    /// For each copied column of `xml` values, the type that shows them as they are stored.
     xml_casts: BTreeMap<String, String>,
     /// Planning a query of the table can call a function in its indexes or statistics, as the
     /// superuser on the source.

@@ -43,9 +43,15 @@ SELECT oid::regclass AS name, relispopulated AS is_populated, (
     FROM server_settings
 ) AS setting_statements, (
     SELECT coalesce(string_agg(format('DO %L;', format(
-        'BEGIN PERFORM set_config(%L, %L, false); EXCEPTION WHEN invalid_parameter_value OR invalid_name THEN NULL; END',
-        name, value)), '' ORDER BY setrole, setdatabase, name), '')
-    FROM role_settings WHERE setrole IN (0, login_role) AND name LIKE '%.%' AND name NOT LIKE 'lakeshared%'
+        'BEGIN PERFORM set_config(%L, %L, false); EXCEPTION WHEN invalid_parameter_value OR invalid_name
+            OR cant_change_runtime_param THEN NULL; END',
+        name, value)), '' ORDER BY seqno NULLS LAST, setrole, setdatabase, name), '')
+    FROM (
+        SELECT NULL::int, * FROM role_settings WHERE setrole IN (0, login_role)
+        UNION ALL
+        SELECT seqno, 0, 0, lower(name), setting FROM pg_file_settings
+        WHERE lower(name) NOT IN (SELECT lower(name) FROM pg_settings)
+    ) settings (seqno) WHERE name LIKE '%.%' AND name NOT LIKE 'lakeshared%'
 ) AS custom_setting_statements, oid IN (SELECT oid FROM function_callers) AS calls_user_function
 -- An owner that cannot log in has the settings of the oldest role that switches to it at its login.
 FROM pg_class, LATERAL (
