@@ -11,6 +11,7 @@ It had failed once, and the seed did not repeat that. There were four causes:
 
 The last one can fail a check without any fault in the product, and is the likely cause. That is not proven: the old program ran
 for 35 more minutes, mostly at the lowest priority on a busy machine, without failing. A simulation's thread now has seeded IDs and no concurrency, and a test compares two whole traces.
+The archive scenario later passed seeds 0 to 199 on a busy machine.
 
 Backups had run without faults, on one shard, and only one command at a time. Changing that found the first two faults below.
 
