@@ -170,10 +170,13 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A failover from a blocked streamer takes over a minute](bug-blocked-streamer-failover.md)
 - [A bound write ran its old plan on newer rows](bug-bound-portal-plan.md)
 - [What was left of a deleted branch destroyed the next one of its name](bug-branch-name-reuse.md)
+- [Row policies hid rows from a branch's script](bug-branch-script-default-role.md)
 - [A branch never opened if its script dropped a database](bug-branch-script-drop-database.md)
 - [A masked branch showed the parent's values](bug-branch-unmasked-rows.md)
 - [A copied database's BRIN index omitted rows](bug-brin-database-copy.md)
+- [The bucket grew faster than its images](bug-bucket-growth.md)
 - [The aggregate cache gave hidden rows to a role's expressions](bug-cache-hidden-rows.md)
+- [Two tests of lost cache files sometimes damaged no file that a scan needed](bug-cache-loss-tests.md)
 - [A cached state outlived the definition of another column](bug-cache-other-columns.md)
 - [The aggregate cache's work had no bound](bug-cache-without-budget.md)
 - [A cancelled `COMMIT` failed although it committed](bug-cancelled-commit.md)
@@ -311,6 +314,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`ALTER SYSTEM SET dynamic_library_path` disabled every writer](bug-library-path-disables-writers.md)
 - [A `dynamic_library_path` with `$libdir` could still disable every writer](bug-library-path-search-error.md)
 - [One failed page ended a long listing](bug-listing-retries.md)
+- [A local input failed for a row that no lookup reads](bug-local-input-error.md)
 - [A join with a `FOR UPDATE` subquery crashed the writer](bug-locking-local-input.md)
 - [`set-log-members` accepted nodes that filled while they caught up](bug-log-members-without-space.md)
 - [A lost `access/rules` object removed all restrictions](bug-lost-access-rules.md)
@@ -371,6 +375,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The rows in plans were outside a scan node's memory limits](bug-plan-rows-memory.md)
 - [A plan switch used DDL from after the snapshot](bug-plan-switch-after-ddl.md)
 - [Polling waits hung without a log majority](bug-polling-waits.md)
+- [`WHERE CURRENT OF` fails for a bound portal](bug-portal-current-of.md)
 - [Prepared transactions refused every login](bug-prepared-locks.md)
 - [ROLLBACK PREPARED found its WAL segment removed](bug-prepared-wal-removed.md)
 - [The write probe accepted a follower that could not publish](bug-probe-stores-nothing.md)
@@ -425,6 +430,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A restore copied images with outdated columns](bug-restored-image-columns.md)
 - [A resumed drain waited for a stopped scan node](bug-resumed-drain-stopped-node.md)
 - [A resumed scan skipped rows in another order](bug-resumed-scan-order.md)
+- [A paused sweep could delete files of a recreated cluster](bug-retired-sweep-of-recreated-cluster.md)
 - [The harness waited for a killed node's children until its timeout](bug-reused-pid-in-harness.md)
 - [Tests took a reused process ID for a running process](bug-reused-process-ids.md)
 - [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
@@ -455,6 +461,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A reader's snapshot had no pages after a log outage](bug-snapshot-before-log-outage.md)
 - [Garbage collection destroyed a snapshot that had a shard without files](bug-snapshot-empty-shard.md)
 - [A cached archive outlived its files](bug-snapshot-expired-archive.md)
+- [A reader's snapshot keeps every later upload (open)](bug-snapshot-keeps-later-uploads.md)
 - [An Iceberg expiry left a gap in the snapshot log](bug-snapshot-log-gap.md)
 - [Idle snapshots made a scan node exceed its memory](bug-snapshot-views-memory.md)
 - [A join lost the order of a sorted local input](bug-sorted-local-input.md)
