@@ -130,6 +130,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The caveats of release 0.1.0](caveats.md)
 - [Benchmarks of components](component-benchmarks.md)
 - [Component figures from a loaded machine](component-figures.md)
+- [What the fixes since d61702b cost the main job](cost-of-fixes.md)
 - [The long differential run with nested queries](differential-run.md)
 - [Contradictions between the documents](document-contradictions.md)
 - [Promises that were weakened, and why](weakened-promises.md)
