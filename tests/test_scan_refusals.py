@@ -1,0 +1,98 @@
+"""A transient refusal by a scan node changes no choice among ties within a statement."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from psycopg import errors
+
+from harness.cluster import wait_until
+from harness.writer import wait_for_wait_event
+
+# A scan node reserves four times the size of a local input, out of scan.total_query_memory_mib.
+# These inputs have 2 MB and 15 MB, so it accepts either one, but not both.
+LABELS_SQL = "unnest(array_fill(repeat('x', 1000), ARRAY[{}])) WITH ORDINALITY labels (label, key)"
+CURSOR_SQL = f"""SELECT id, name, name FROM loans JOIN {LABELS_SQL.format(15_000)}
+    ON key = due_day + 1 AND label <> name"""
+STEP_SQL = f"""SELECT (SELECT array_agg(id ORDER BY id)
+                       FROM (SELECT id FROM loans JOIN {LABELS_SQL.format(2_000)}
+                                 ON key = due_day + 1 AND label <> name
+                             WHERE region = steps.region ORDER BY due_day LIMIT 5) first_loans),
+                      pg_advisory_xact_lock_shared(lock_key)
+    FROM (VALUES {{}}) steps (region, lock_key)"""
+# The first and the last row choose among the same ties. The second one waits for the lock.
+RESCAN_SQL = STEP_SQL.format("(1, 1), (0, 2), (1, 3)")
+TWO_SCANS_SQL = f"{STEP_SQL.format('(1, 1), (0, 2)')} UNION ALL {STEP_SQL.format('(1, 3)')}"
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bug-transient-refusal-choice.md")
+@pytest.mark.parametrize(
+    ("sql", "starts_at_limit"),
+    [(RESCAN_SQL, False), (TWO_SCANS_SQL, True)],
+    ids=["refused_rescan", "refused_first_scan"],
+)
+def test_local_input_limit_changes_no_choice_within_a_statement(
+    start_cluster, sql, starts_at_limit
+):
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--config=scan.worker_threads=2",
+        "--config=scan.total_query_memory_mib=64",
+        "--set=cursor_tuple_fraction=1",
+        "--set=statement_timeout=1min",
+    )
+    cluster.query("""CREATE TABLE loans AS
+        SELECT id, md5(id::text) AS name, id % 2 AS region, id / 2 % 50 AS due_day
+        FROM generate_series(500000, 1, -1) id; ANALYZE loans""")
+    with (
+        cluster.connect(columnar="prefer") as analyst,
+        ThreadPoolExecutor() as executor,
+        cluster.connect() as locker,
+        cluster.connect(columnar="require") as owner,
+    ):
+        open_cursor_sql = f"BEGIN; DECLARE rows NO SCROLL CURSOR FOR {CURSOR_SQL}; FETCH rows"
+        locker.execute("SELECT pg_advisory_lock(2)")
+        if starts_at_limit:
+            owner.execute(open_cursor_sql)
+        result = executor.submit(lambda: analyst.execute(sql).fetchall())
+        wait_for_wait_event(locker, analyst.info.backend_pid, "advisory")
+        if starts_at_limit:
+            owner.execute("ROLLBACK")
+        wait_until(
+            lambda: not cluster.wait_for_report_field("scan1", "scan")["queries"],
+            "no query is running",
+        )
+        if not starts_at_limit:
+            owner.execute(open_cursor_sql)
+        locker.execute("SELECT pg_advisory_unlock(2)")
+        # An error is a valid outcome.
+        if not isinstance(result.exception(), errors.InsufficientResources):
+            first_row, _, last_row = result.result()
+            assert first_row == last_row
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bug-transient-refusal-choice.md")
+def test_first_image_of_a_rewritten_table_changes_no_choice_within_a_statement(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1", "--config=storage.flush_interval=8s", "--set=statement_timeout=1min"
+    )
+    cluster.query("""CREATE TABLE loans AS SELECT id, id % 2 AS region, id / 2 % 50 AS due_day
+        FROM generate_series(200000, 1, -1) id; ANALYZE loans""")
+    top_n_sql = """SELECT sum(id)
+        FROM (SELECT id FROM loans WHERE region = 1 ORDER BY due_day LIMIT 9000) first_loans"""
+    sql = f"SELECT ({top_n_sql}), pg_advisory_xact_lock_shared(1), ({top_n_sql})"
+    with (
+        cluster.connect(columnar="prefer") as analyst,
+        ThreadPoolExecutor() as executor,
+        cluster.connect(columnar="prefer") as locker,
+    ):
+        locker.execute("SELECT pg_advisory_lock(1)")
+        analyst.execute("VACUUM FULL loans")
+        result = executor.submit(lambda: analyst.execute(sql).fetchone())
+        wait_for_wait_event(locker, analyst.info.backend_pid, "advisory")
+        wait_until(
+            lambda: "Image Rows" in str(locker.execute(f"EXPLAIN ANALYZE {top_n_sql}").fetchall()),
+            "storage has written the table as Parquet",
+        )
+        locker.execute("SELECT pg_advisory_unlock(1)")
+        first_sum, _, last_sum = result.result()
+        assert first_sum == last_sum
