@@ -195,3 +195,15 @@ def test_script_drops_a_database(cluster, start_cluster, tmp_path):
     options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/drop.sql"]
     branch = start_cluster(*SMALL_OPTIONS, *options, "--branch-name=without-database")
     assert branch.query("SELECT FROM pg_database WHERE datname = 'guarded'") == []
+
+
+@pytest.mark.xfail(reason="psql prints `error: ` for an empty listing", strict=False)
+def test_script_with_an_empty_listing_succeeds(cluster, start_cluster, tmp_path):
+    (tmp_path / "list.sql").write_text("\\dt missing.*\n")
+    options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/list.sql"]
+    startup_error = None
+    try:
+        start_cluster(*SMALL_OPTIONS, *options, "--branch-name=empty-listing")
+    except RuntimeError as error:
+        startup_error = str(error)
+    assert startup_error is None

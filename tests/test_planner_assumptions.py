@@ -101,6 +101,19 @@ def test_a_local_constant_keeps_the_order_of_an_index(cluster, value):
             assert connection.execute(sql).fetchall() == [(1,)]
 
 
+@pytest.mark.xfail(reason="two local times can equal one timestamptz", strict=False)
+@pytest.mark.parametrize("column_type", ["date", "timestamp"])
+def test_a_timestamptz_constant_keeps_the_order_of_a_local_index(cluster, column_type):
+    with connect(cluster, "off") as connection, connection.transaction(force_rollback=True):
+        connection.execute(f"""SET LOCAL timezone = 'UTC';
+            CREATE TABLE balances AS SELECT {column_type} '2020-01-01' AS as_of, id
+            FROM generate_series(1, 10000) id; CREATE INDEX ON balances (as_of, id)""")
+        connection.execute("ANALYZE balances")
+        sql = "SELECT id FROM balances WHERE as_of = timestamptz '2020-01-01' ORDER BY id LIMIT 1"
+        assert connection.execute(sql).fetchall() == [(1,)]
+        assert "Sort" not in str(connection.execute(f"EXPLAIN {sql}").fetchall())
+
+
 def test_a_skipped_local_constant_propagates_as_its_instant(cluster):
     with connect(cluster, "off") as connection:
         connection.execute("SET timezone = 'America/New_York'; SET enable_mergejoin = off")

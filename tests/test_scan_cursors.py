@@ -1,7 +1,9 @@
 """Open cursors take bounded memory on a scan node, and neither fail nor block other queries."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 from psycopg import errors
@@ -135,3 +137,36 @@ def test_query_that_needs_memory_fails_no_cursor_of_another_session(start_cluste
         for name in cursor_names:
             assert owner.execute(f"MOVE ALL {name}").rowcount == 11_999_999
         assert other.execute(sql).fetchall() == [(660_000,)]
+
+
+def measure_non_table_memory_bytes(cluster, node_name):
+    """Returns the node's resident anonymous memory, without its `table_memory_bytes`."""
+    table_memory_bytes = cluster.wait_for_report_field(node_name, "scan")["table_memory_bytes"]
+    process_status = Path(f"/proc/{cluster.get_node(node_name).pid}/status").read_text()
+    return (int(re.search(r"RssAnon:\s+(\d+) kB", process_status)[1]) << 10) - table_memory_bytes
+
+
+@pytest.mark.xfail(reason="only the coordinator counts the buffers of a cursor", strict=False)
+def test_cursors_of_other_coordinators_take_bounded_memory(start_cluster):
+    memory_limit_mib = 64
+    cluster = start_cluster(
+        "--log-nodes=1",
+        "--storage-nodes=1",
+        "--scan-nodes=4",
+        "--readers=1",
+        "--config=scan.placement=fan_out",
+        "--config=scan.worker_threads=2",
+        f"--config=scan.total_query_memory_mib={memory_limit_mib}",
+        "--set=cursor_tuple_fraction=1",
+        "--set=statement_timeout=30s",
+    )
+    cluster.query(f"""CREATE TABLE loans AS SELECT id, md5(id::text) AS name
+        FROM generate_series(1, {ROW_COUNT}) id; ANALYZE loans""")
+    with cluster.connect_to_reader(columnar="require") as connection:
+        connection.execute(ROWS_SQL)
+        initial_bytes = measure_non_table_memory_bytes(cluster, "scan1")
+        connection.execute("SET lakeshared.columnar = prefer")
+        open_cursors(connection, 2 * memory_limit_mib)
+        growth_mib = (measure_non_table_memory_bytes(cluster, "scan1") - initial_bytes) >> 20
+        # The factor of 2 allows for freed memory that the allocator retains.
+        assert growth_mib <= 2 * memory_limit_mib

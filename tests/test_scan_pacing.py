@@ -47,6 +47,22 @@ def test_scan_node_has_applied_most_of_a_wide_load_at_its_end(cluster, transacti
         assert get_applied_lsn(cluster) - start_lsn > 0.6 * (end_lsn - start_lsn)
 
 
+@pytest.mark.xfail(reason="a load is not delayed while a session waits for a lock", strict=False)
+def test_scan_node_has_applied_most_of_a_wide_load_that_blocks_a_session(cluster):
+    cluster.query("CREATE TABLE loans AS SELECT 0 AS balance")
+    start_lsn, update = get_insert_lsn(cluster), "UPDATE loans SET balance = balance + 1"
+    # `loader` closes first, which releases its row lock before `executor` joins its thread.
+    with cluster.connect() as waiter, ThreadPoolExecutor() as executor, cluster.connect() as loader:
+        loader.execute(f"BEGIN; {update}")
+        waiter_pid = waiter.info.backend_pid
+        executor.submit(waiter.execute, update)
+        with cluster.connect() as observer:
+            wait_for_wait_event(observer, waiter_pid, "transactionid")
+        loader.execute(f"INSERT INTO features (id) SELECT generate_series(1, {ROW_COUNT})")
+        end_lsn = get_insert_lsn(cluster)
+        assert get_applied_lsn(cluster) - start_lsn > 0.6 * (end_lsn - start_lsn)
+
+
 @pytest.mark.parametrize("event", ["pause", "lock_wait"])
 def test_delays_end_when_the_scan_node_is_paused_or_a_session_waits_for_the_load(cluster, event):
     cluster.query("CREATE TABLE loans AS SELECT 0 AS balance")
