@@ -15,3 +15,7 @@ The first fix refreshed these views in passes until their checksums stopped chan
 **Cost.** The repeated refreshes have one session each, and no parallel workers. A view of a chain can be refreshed once for each level below it. Views that read each other in a cycle have no defined result.
 
 **Test.** `test_chain_of_views_that_catch_errors_has_no_result_of_a_handler` and `test_volatile_views_that_read_no_other_are_refreshed_twice` in `tests/test_migrate_schemas.py`.
+
+**Open.** An independent tester (a model) of that fix showed that locks overstate the reads. The parser locks every view of a statement, also in a branch of `CASE` that never runs, so views that share
+a lookup function form a cycle: 22 views took 506 refreshes instead of 44. With an error handler and a volatile input, the last pass can leave a reader stale, as it could before.
+Using only the scan counters is untried, and would miss a columnar scan. `test_view_is_refreshed_after_its_input_if_their_function_names_both` is an expected failure.

@@ -1,6 +1,4 @@
-# A transient refusal lets one statement choose different rows among ties
-
-**Open.**
+# A transient refusal let one statement choose different rows among ties
 
 **Found by** a developer (a model), who read the code for other cases of [the regression in the cursor limit](bug-cursor-memory.md).
 
@@ -15,19 +13,29 @@ but a statement that compares or subtracts them is wrong. There is no error. The
 
 The last case needs no other session and no memory limit. The refusal of an old snapshot (`refuse_old_snapshot`) reaches the same code, and was not tested.
 
-**Cause.** `handle_failure` in `executor/scan/request.rs` takes the row path for a `ScanError::Refused`, without the test `may_contradict_choice` that it has for memory limits and
+**Cause.** `handle_failure` in `executor/scan/request.rs` took the row path for a `ScanError::Refused`, without the test `may_contradict_choice` that it has for memory limits and
 unavailable nodes. That is correct only if the same request is always refused, but `reserve_plan_memory` and `create_awaiting_image_error` depend on the scan node's state.
 A plan node that has taken the row path keeps it for its rescans, but the statement's other plan nodes still send their requests.
 
-**Options.** None was built.
+An independent tester (a model) of the cursor limit found three more cases. A cursor forgot its choice at each `FETCH`, which changes the statement's start time. A `VOLATILE` function's
+own choice replaced the caller's. And an `UPDATE` that took the row path at a limit returned to the scan nodes for its next scan.
 
-| Option | Effect |
+**Fix.**
+
+- The limit of `reserve_plan_memory` is a memory limit, unless the plan alone exceeds it.
+- After a refusal of an order-sensitive scan, the statement's later such scans of the same tables read pages, unless scan nodes have already answered one (`choice_paths.rs`).
+- After a memory limit, all of its later such scans at that LSN do. The first fix had marked the scan nodes as unavailable instead, which kept the whole rest of a `CALL` on pages.
+- Each plan node also remembers that scan nodes have answered it, whatever the statement's start time. It then fails instead of taking the row path at a limit or an outage.
+
+| Rejected option | Reason |
 |---|---|
-| Report the limit of `reserve_plan_memory` as a memory limit, if the plan alone would fit | Should fix the first two cases as for cursors. The first becomes error `53000` |
-| After a transient refusal of an order-sensitive scan, keep the statement's later such scans on pages | Should fix the last two cases. It needs a mark on transient refusals, which changes a message between nodes |
-| Fail on a transient refusal if `may_contradict_choice` holds | Should fix the first case. Without that mark, statements with permanent refusals would fail too |
-| Wait for the Parquet image | Only the last case, and a query can wait for `storage.flush_interval` |
+| Mark transient refusals | It changes a message between nodes |
+| Fail on any refusal after an earlier choice | Statements with a permanent refusal of another scan would fail |
+| Wait for the Parquet image | It covers one case, and a query could wait for `storage.flush_interval` |
 
-**Workaround.** Add a unique key to the `ORDER BY`.
+**Open.** A refusal that follows an answer still takes the row path. Two different plan nodes of a cursor are compared only within one `FETCH`. Both are from reading, and have no test.
 
-**Test.** `tests/test_scan_refusals.py` has an expected failure for each case.
+**Cost.** At a memory limit, a statement fails with `53000` if scan nodes have made any choice for it, even in an unrelated subquery. A cursor whose top-N is rescanned fails with `58000`
+when its scan nodes are lost. After a permanent refusal, other order-sensitive scans of the same tables read pages for the rest of that statement.
+
+**Test.** `tests/test_scan_refusals.py`. The cases of the `UPDATE`, the function and the `CALL` were checked only with the tester's script.

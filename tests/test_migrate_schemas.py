@@ -149,6 +149,22 @@ def test_chain_of_views_that_catch_errors_has_no_result_of_a_handler(cluster, st
     assert run_sql(migration.target, query) == [(7, 7, 7, 7, True)]
 
 
+@pytest.mark.xfail(reason="a lock counts as a read, so the views form a cycle", strict=False)
+def test_view_is_refreshed_after_its_input_if_their_function_names_both(cluster, stock_dsn):
+    schema = """
+        CREATE FUNCTION get_key(name text) RETURNS uuid LANGUAGE plpgsql AS $$BEGIN
+            RETURN CASE name WHEN 'batch' THEN (SELECT key FROM public.batch)
+                WHEN 'report' THEN (SELECT key FROM public.report) ELSE gen_random_uuid() END;
+            EXCEPTION WHEN OTHERS THEN RETURN NULL; END$$;
+        CREATE MATERIALIZED VIEW report AS SELECT get_key('batch') AS key;
+        CREATE MATERIALIZED VIEW batch AS SELECT get_key('new') AS key;
+        REFRESH MATERIALIZED VIEW batch; REFRESH MATERIALIZED VIEW report"""
+    migration = Migration(cluster, stock_dsn, "false_cycle", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    assert run_sql(migration.target, "SELECT count(*) FROM report JOIN batch USING (key)") == [(1,)]
+
+
 def test_volatile_views_that_read_no_other_are_refreshed_twice(cluster, stock_dsn):
     schema = """CREATE FUNCTION create_key() RETURNS uuid LANGUAGE plpgsql
         AS $$BEGIN RAISE LOG 'created key %', 1; RETURN gen_random_uuid(); END$$;"""

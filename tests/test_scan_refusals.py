@@ -1,4 +1,4 @@
-"""A transient refusal by a scan node changes no choice among ties within a statement."""
+"""A transient refusal or failure of a scan node changes no choice among ties within a statement."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -24,7 +24,6 @@ RESCAN_SQL = STEP_SQL.format("(1, 1), (0, 2), (1, 3)")
 TWO_SCANS_SQL = f"{STEP_SQL.format('(1, 1), (0, 2)')} UNION ALL {STEP_SQL.format('(1, 3)')}"
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bug-transient-refusal-choice.md")
 @pytest.mark.parametrize(
     ("sql", "starts_at_limit"),
     [(RESCAN_SQL, False), (TWO_SCANS_SQL, True)],
@@ -70,7 +69,6 @@ def test_local_input_limit_changes_no_choice_within_a_statement(
             assert first_row == last_row
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bug-transient-refusal-choice.md")
 def test_first_image_of_a_rewritten_table_changes_no_choice_within_a_statement(start_cluster):
     cluster = start_cluster(
         "--scan-nodes=1", "--config=storage.flush_interval=8s", "--set=statement_timeout=1min"
@@ -96,3 +94,18 @@ def test_first_image_of_a_rewritten_table_changes_no_choice_within_a_statement(s
         locker.execute("SELECT pg_advisory_unlock(1)")
         first_sum, _, last_sum = result.result()
         assert first_sum == last_sum
+
+
+def test_cursor_changes_no_choice_after_the_loss_of_its_scan_node(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--set=cursor_tuple_fraction=1")
+    cluster.query("""CREATE TABLE loans AS SELECT id, id % 2 AS region, id / 2 % 50 AS due_day
+        FROM generate_series(200000, 1, -1) id; ANALYZE loans""")
+    with cluster.connect(columnar="prefer") as analyst:
+        analyst.execute("""BEGIN; DECLARE sums NO SCROLL CURSOR FOR
+            SELECT (SELECT sum(id) FROM (SELECT id FROM loans WHERE region = steps.region
+                                         ORDER BY due_day LIMIT 9000) first_loans)
+            FROM (VALUES (1), (0), (1)) steps (region)""")
+        assert len(analyst.execute("FETCH 2 sums").fetchall()) == 2
+        cluster.kill_nodes("scan1")
+        with pytest.raises(errors.SystemError):
+            analyst.execute("FETCH sums")

@@ -1,5 +1,6 @@
 //! The state machine of one ColumnarScan.
 
+mod choice_paths;
 mod request;
 
 use std::ptr;
@@ -55,6 +56,8 @@ pub struct ColumnarScan {
     pub read_extent: ReadExtent,
     /// The number of starts that have returned. Each but the first is a rescan.
     pub start_count: u64,
+    /// Whether scan nodes have answered any start, also in an earlier `FETCH`.
+    has_remote_answer: bool,
     /// One for each output of the fragment.
     output_layouts: Vec<OutputLayout>,
     /// It is decided at executor start, since later writes are invisible to the snapshot.
@@ -127,6 +130,7 @@ impl ColumnarScan {
                 local_inputs: LocalInputs::default(),
                 join_guards: JoinGuards::default(),
                 start_count: 0,
+                has_remote_answer: false,
                 output_layouts,
                 lsn,
                 checked_catalog_version: None,

@@ -10,6 +10,7 @@ use lakeshared_types::Lsn;
 use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::{self, ErrorData};
 
+use super::choice_paths::{self, ChoicePath};
 use super::{ColumnarScan, Phase};
 use crate::client::{RemoteScan, ScanEvent};
 use crate::error_text::build_error_data;
@@ -44,6 +45,8 @@ thread_local! {
     static UNAVAILABLE_STATEMENT_TIME: Cell<pg_sys::TimestampTz> = const { Cell::new(0) };
     /// The last result of `identify_choice` for a scan that scan nodes answered.
     static LAST_CHOICE: Cell<Option<(pg_sys::TimestampTz, Lsn)>> = const { Cell::new(None) };
+    /// The same for a scan that took the row path because scan nodes were overloaded.
+    static LAST_OVERLOADED_CHOICE: Cell<Option<(pg_sys::TimestampTz, Lsn)>> = const { Cell::new(None) };
 }
 
 /// What PostgreSQL must compute before the next attempt to send the query.
@@ -134,6 +137,9 @@ impl ColumnarScan {
         let can_reveal_hidden_row = self.lsn.is_ok()
             && self.has_hidden_rows()
             && (is_internal || self.has_barrier_view() || error.to_row_error().is_none());
+        if matches!(error, ScanError::Refused(_)) {
+            self.record_choice_path(ChoicePath::Pages);
+        }
         match error {
             error if self.attempts.returned_row_count > 0 => return Err(error),
             // The message, and in `require` mode the failure itself, can depend on a hidden row.
@@ -152,7 +158,7 @@ impl ColumnarScan {
                 if self.fragment.is_modification_input
                     || (self.is_in_modification() && !self.may_contradict_choice()) =>
             {
-                self.use_row_path(reason)
+                self.use_row_path_after_overload(reason)
             }
             // No retry can succeed, and the role has no limit that the row path would evade.
             ScanError::Overloaded(reason)
@@ -161,11 +167,7 @@ impl ColumnarScan {
                     && MODE.get() != ColumnarMode::Require
                     && !self.may_contradict_choice() =>
             {
-                // Cursors can free the memory, and scan nodes could then contradict the pages.
-                if self.identify_choice().is_some() {
-                    UNAVAILABLE_STATEMENT_TIME.set(get_statement_time());
-                }
-                self.use_row_path(reason)
+                self.use_row_path_after_overload(reason)
             }
             ScanError::Unavailable(reason)
                 if MODE.get() != ColumnarMode::Require && !self.may_contradict_choice() =>
@@ -206,7 +208,30 @@ impl ColumnarScan {
 
     /// Returns whether pages could contradict a choice that scan nodes have made for the same statement.
     fn may_contradict_choice(&self) -> bool {
-        (self.identify_choice()).is_some_and(|id| LAST_CHOICE.get() == Some(id))
+        (self.identify_choice())
+            .is_some_and(|id| self.has_remote_answer || LAST_CHOICE.get() == Some(id))
+    }
+
+    fn record_choice_path(&self, path: ChoicePath) {
+        if let Some(statement_id) = self.identify_choice() {
+            choice_paths::record_path(statement_id, &self.fragment.source, path);
+        }
+    }
+
+    /// The overload can end before the statement's next choice, which must then read pages too.
+    fn use_row_path_after_overload(&mut self, reason: String) {
+        LAST_OVERLOADED_CHOICE.set(self.identify_choice().or(LAST_OVERLOADED_CHOICE.get()));
+        self.use_row_path(reason);
+    }
+
+    /// Returns whether scan nodes could contradict a choice that pages have made for the same statement.
+    fn follows_choice_on_pages(&self) -> bool {
+        !self.has_remote_answer
+            && self.identify_choice().is_some_and(|statement_id| {
+                LAST_OVERLOADED_CHOICE.get() == Some(statement_id)
+                    || choice_paths::get_first_path(statement_id, &self.fragment.source)
+                        == Some(ChoicePath::Pages)
+            })
     }
 
     /// Identifies the statement, if the row path can give another valid result than scan nodes.
@@ -337,6 +362,8 @@ impl ColumnarScan {
         let mut row_path_reason = None;
         if self.has_barrier_view() && may_test_toasted_value(&self.fragment.source) {
             row_path_reason = Some("a condition may read a hidden value in a TOAST table");
+        } else if self.follows_choice_on_pages() {
+            row_path_reason = Some("an earlier scan of the statement chose among rows on pages");
         } else if let Some(index) = self.find_unpassed_gate() {
             if self.runtime_constants[index].is_missing() {
                 return Ok(Some(Prerequisite::Constant { index }));
@@ -457,6 +484,8 @@ impl ColumnarScan {
         stream.start_recording(recording.flatten());
         self.phase = Phase::Streaming(Box::new(stream));
         LAST_CHOICE.set(self.identify_choice().or(LAST_CHOICE.get()));
+        self.record_choice_path(ChoicePath::ScanNodes);
+        self.has_remote_answer = true;
         count_table_reads(
             &fragment.source,
             (attempts.returned_row_count == 0).into(),
