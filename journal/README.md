@@ -503,7 +503,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Commands and health checks needed the database `postgres`](bug-tools-need-postgres-database.md)
 - [Health checks and commands ran users' functions as the superuser](bug-tools-run-user-code.md)
 - [A large top-N fails at the memory limit instead of spilling](bug-top-n-does-not-spill.md)
-- [A transient refusal let one statement choose different rows among ties](bug-transient-refusal-choice.md)
+- [A transient refusal lets one statement choose different rows among ties](bug-transient-refusal-choice.md)
 - [A scan omitted the stripes that VACUUM truncated after its snapshot](bug-truncated-stripe-floor.md)
 - [Two tests waited for a truncation that `VACUUM` never makes](bug-truncation-wait-in-tests.md)
 - [Waits on the writer without a bound or cancellation](bug-unbounded-writer-waits.md)

@@ -1,4 +1,4 @@
-# A transient refusal let one statement choose different rows among ties
+# A transient refusal lets one statement choose different rows among ties
 
 **Found by** a developer (a model), who read the code for other cases of [the regression in the cursor limit](bug-cursor-memory.md).
 
@@ -23,19 +23,19 @@ own choice replaced the caller's. And an `UPDATE` that took the row path at a li
 **Fix.**
 
 - The limit of `reserve_plan_memory` is a memory limit, unless the plan alone exceeds it.
-- After a refusal of an order-sensitive scan, the statement's later such scans of the same tables read pages, unless scan nodes have already answered one (`choice_paths.rs`).
-- After a memory limit, all of its later such scans at that LSN do. The first fix had marked the scan nodes as unavailable instead, which kept the whole rest of a `CALL` on pages.
+- After an order-sensitive scan has met a memory limit, the statement's later such scans at that LSN read pages. The first fix had marked the scan nodes as unavailable instead, which kept the whole rest of a `CALL` on pages.
 - Each plan node also remembers that scan nodes have answered it, whatever the statement's start time. It then fails instead of taking the row path at a limit or an outage.
 
 | Rejected option | Reason |
 |---|---|
-| Mark transient refusals | It changes a message between nodes |
+| After any refusal, keep the statement's later order-sensitive scans of the same tables on pages | Built, and it fixed the rewritten table. An independent tester (a model) showed a wrong answer without any fault: a permanent refusal of an unrelated subquery moved one reference to a view to pages, while another, joined to a second table, stayed on scan nodes |
 | Fail on any refusal after an earlier choice | Statements with a permanent refusal of another scan would fail |
 | Wait for the Parquet image | It covers one case, and a query could wait for `storage.flush_interval` |
 
-**Open.** A refusal that follows an answer still takes the row path. Two different plan nodes of a cursor are compared only within one `FETCH`. Both are from reading, and have no test.
+**Open.** The rewritten table is an expected failure. It needs a mark on transient refusals, which could then be handled as memory limits are. By reading, two different plan nodes of a cursor are
+compared only within one `FETCH`.
 
 **Cost.** At a memory limit, a statement fails with `53000` if scan nodes have made any choice for it, even in an unrelated subquery. A cursor whose top-N is rescanned fails with `58000`
-when its scan nodes are lost. After a permanent refusal, other order-sensitive scans of the same tables read pages for the rest of that statement.
+when its scan nodes are lost.
 
 **Test.** `tests/test_scan_refusals.py`. The cases of the `UPDATE`, the function and the `CALL` were checked only with the tester's script.

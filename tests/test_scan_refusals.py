@@ -69,6 +69,7 @@ def test_local_input_limit_changes_no_choice_within_a_statement(
             assert first_row == last_row
 
 
+@pytest.mark.xfail(strict=False, reason="a backend cannot tell that a refusal is transient")
 def test_first_image_of_a_rewritten_table_changes_no_choice_within_a_statement(start_cluster):
     cluster = start_cluster(
         "--scan-nodes=1", "--config=storage.flush_interval=8s", "--set=statement_timeout=1min"

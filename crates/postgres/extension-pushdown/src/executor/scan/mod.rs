@@ -1,6 +1,5 @@
 //! The state machine of one ColumnarScan.
 
-mod choice_paths;
 mod request;
 
 use std::ptr;

@@ -10,7 +10,6 @@ use lakeshared_types::Lsn;
 use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::{self, ErrorData};
 
-use super::choice_paths::{self, ChoicePath};
 use super::{ColumnarScan, Phase};
 use crate::client::{RemoteScan, ScanEvent};
 use crate::error_text::build_error_data;
@@ -137,9 +136,6 @@ impl ColumnarScan {
         let can_reveal_hidden_row = self.lsn.is_ok()
             && self.has_hidden_rows()
             && (is_internal || self.has_barrier_view() || error.to_row_error().is_none());
-        if matches!(error, ScanError::Refused(_)) {
-            self.record_choice_path(ChoicePath::Pages);
-        }
         match error {
             error if self.attempts.returned_row_count > 0 => return Err(error),
             // The message, and in `require` mode the failure itself, can depend on a hidden row.
@@ -212,12 +208,6 @@ impl ColumnarScan {
             .is_some_and(|id| self.has_remote_answer || LAST_CHOICE.get() == Some(id))
     }
 
-    fn record_choice_path(&self, path: ChoicePath) {
-        if let Some(statement_id) = self.identify_choice() {
-            choice_paths::record_path(statement_id, &self.fragment.source, path);
-        }
-    }
-
     /// The overload can end before the statement's next choice, which must then read pages too.
     fn use_row_path_after_overload(&mut self, reason: String) {
         LAST_OVERLOADED_CHOICE.set(self.identify_choice().or(LAST_OVERLOADED_CHOICE.get()));
@@ -227,11 +217,7 @@ impl ColumnarScan {
     /// Returns whether scan nodes could contradict a choice that pages have made for the same statement.
     fn follows_choice_on_pages(&self) -> bool {
         !self.has_remote_answer
-            && self.identify_choice().is_some_and(|statement_id| {
-                LAST_OVERLOADED_CHOICE.get() == Some(statement_id)
-                    || choice_paths::get_first_path(statement_id, &self.fragment.source)
-                        == Some(ChoicePath::Pages)
-            })
+            && (self.identify_choice()).is_some_and(|id| LAST_OVERLOADED_CHOICE.get() == Some(id))
     }
 
     /// Identifies the statement, if the row path can give another valid result than scan nodes.
@@ -484,7 +470,6 @@ impl ColumnarScan {
         stream.start_recording(recording.flatten());
         self.phase = Phase::Streaming(Box::new(stream));
         LAST_CHOICE.set(self.identify_choice().or(LAST_CHOICE.get()));
-        self.record_choice_path(ChoicePath::ScanNodes);
         self.has_remote_answer = true;
         count_table_reads(
             &fragment.source,
