@@ -216,7 +216,7 @@ impl ColumnarScan {
 
     /// Returns whether scan nodes could contradict a choice that pages have made for the same statement.
     fn follows_choice_on_pages(&self) -> bool {
-        !self.has_remote_answer
+        !self.may_contradict_choice()
             && (self.identify_choice()).is_some_and(|id| LAST_OVERLOADED_CHOICE.get() == Some(id))
     }
 
