@@ -24,6 +24,7 @@ own choice replaced the caller's. And an `UPDATE` that took the row path at a li
 
 - The limit of `reserve_plan_memory` is a memory limit, unless the plan alone exceeds it.
 - After an order-sensitive scan has met a memory limit, the statement's later such scans at that LSN read pages. The first fix had marked the scan nodes as unavailable instead, which kept the whole rest of a `CALL` on pages.
+  The second kept one LSN, which a `VOLATILE` function's own scan replaced, as the next tester showed.
 - Each plan node also remembers that scan nodes have answered it, whatever the statement's start time. It then fails instead of taking the row path at a limit or an outage.
 
 | Rejected option | Reason |
@@ -33,9 +34,9 @@ own choice replaced the caller's. And an `UPDATE` that took the row path at a li
 | Wait for the Parquet image | It covers one case, and a query could wait for `storage.flush_interval` |
 
 **Open.** The rewritten table is an expected failure. It needs a mark on transient refusals, which could then be handled as memory limits are. By reading, two different plan nodes of a cursor are
-compared only within one `FETCH`.
+compared only within one `FETCH`, and a `VOLATILE` function's choice between them hides the first one's.
 
-**Cost.** At a memory limit, a statement fails with `53000` if scan nodes have made any choice for it, even in an unrelated subquery. A cursor whose top-N is rescanned fails with `58000`
+**Cost.** At a memory limit, a statement fails with `53000` if scan nodes have made any choice for it, even in an unrelated subquery, and so does a role with `lakeshared.scan_memory_limit` at the limit of local inputs. A cursor whose top-N is rescanned fails with `58000`
 when its scan nodes are lost.
 
 **Test.** `tests/test_scan_refusals.py`. The cases of the `UPDATE`, the function and the `CALL` were checked only with the tester's script.

@@ -1,6 +1,7 @@
 //! Sends the query of a scan, and again after an error that another plan or a further value can avoid.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 
 use lakeshared_plan::{
     CacheUse, MEMORY_LIMIT_REASON, MISSING_VALUE_SQLSTATE, MaskScope, Plan, Query, RowConsumer,
@@ -44,8 +45,9 @@ thread_local! {
     static UNAVAILABLE_STATEMENT_TIME: Cell<pg_sys::TimestampTz> = const { Cell::new(0) };
     /// The last result of `identify_choice` for a scan that scan nodes answered.
     static LAST_CHOICE: Cell<Option<(pg_sys::TimestampTz, Lsn)>> = const { Cell::new(None) };
-    /// The same for a scan that took the row path because scan nodes were overloaded.
-    static LAST_OVERLOADED_CHOICE: Cell<Option<(pg_sys::TimestampTz, Lsn)>> = const { Cell::new(None) };
+    /// Its results for the last statement's scans that took the row path because scan nodes were
+    /// overloaded. Volatile functions have their own LSNs.
+    static OVERLOADED_CHOICES: RefCell<BTreeSet<(pg_sys::TimestampTz, Lsn)>> = const { RefCell::new(BTreeSet::new()) };
 }
 
 /// What PostgreSQL must compute before the next attempt to send the query.
@@ -210,14 +212,22 @@ impl ColumnarScan {
 
     /// The overload can end before the statement's next choice, which must then read pages too.
     fn use_row_path_after_overload(&mut self, reason: String) {
-        LAST_OVERLOADED_CHOICE.set(self.identify_choice().or(LAST_OVERLOADED_CHOICE.get()));
+        if let Some(id) = self.identify_choice() {
+            OVERLOADED_CHOICES.with_borrow_mut(|ids| {
+                if ids.first().is_some_and(|first_id| first_id.0 != id.0) {
+                    ids.clear();
+                }
+                ids.insert(id);
+            });
+        }
         self.use_row_path(reason);
     }
 
     /// Returns whether scan nodes could contradict a choice that pages have made for the same statement.
     fn follows_choice_on_pages(&self) -> bool {
         !self.may_contradict_choice()
-            && (self.identify_choice()).is_some_and(|id| LAST_OVERLOADED_CHOICE.get() == Some(id))
+            && (self.identify_choice())
+                .is_some_and(|id| OVERLOADED_CHOICES.with_borrow(|ids| ids.contains(&id)))
     }
 
     /// Identifies the statement, if the row path can give another valid result than scan nodes.
