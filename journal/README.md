@@ -142,6 +142,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Faults of similar systems, and the tests for them](known-faults.md)
 - [The main job before and after stripes](main-job.md)
 - [The main job for an hour](main-job-hour.md)
+- [Where the main job's time goes](main-job-time.md)
 - [Figures of release 0.1.0](release-figures.md)
 
 ## Bugs

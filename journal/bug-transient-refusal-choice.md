@@ -33,8 +33,8 @@ own choice replaced the caller's. And an `UPDATE` that took the row path at a li
 | Fail on any refusal after an earlier choice | Statements with a permanent refusal of another scan would fail |
 | Wait for the Parquet image | It covers one case, and a query could wait for `storage.flush_interval` |
 
-**Open.** The rewritten table is an expected failure. It needs a mark on transient refusals, which could then be handled as memory limits are. By reading, two different plan nodes of a cursor are
-compared only within one `FETCH`, and a `VOLATILE` function's choice between them hides the first one's.
+**Open.** The rewritten table is an expected failure. It needs a mark on transient refusals, which could then be handled as memory limits are. A tester also showed that two different plan nodes of a cursor are
+compared only within one `FETCH`. By reading, a `VOLATILE` function's choice between them hides the first one's.
 
 **Cost.** At a memory limit, a statement fails with `53000` if scan nodes have made any choice for it, even in an unrelated subquery, and so does a role with `lakeshared.scan_memory_limit` at the limit of local inputs. A cursor whose top-N is rescanned fails with `58000`
 when its scan nodes are lost.

@@ -78,20 +78,22 @@ def time_query(connection: Connection, template: Template, sql: str) -> clients.
     return execution
 
 
-def collect_samples(dsn: str, interval_seconds: float, end_time: float) -> list[Sample]:
+def collect_samples(
+    dsn: str, interval_seconds: float, end_time: float, scan_cpus: list[int]
+) -> list[Sample]:
     samples = []
     with psycopg.connect(dsn, autocommit=True) as connection:
         while time.perf_counter() < end_time:
             backends = connection.execute(ACTIVITY_SQL).fetchall()
             lines = Path("/proc/stat").read_text().splitlines()
-            idle_ticks = sum(sum(map(int, lines[cpu + 1].split()[4:6])) for cpu in SCAN_CPUS)
+            idle_ticks = sum(sum(map(int, lines[cpu + 1].split()[4:6])) for cpu in scan_cpus)
             samples.append(Sample(time.perf_counter(), backends, idle_ticks))
             time.sleep(interval_seconds)
     return samples
 
 
 def read_node_counters(cluster: Cluster) -> dict[tuple[str, str], numpy.ndarray]:
-    """For each thread: seconds of user code, the kernel and run queues; MB to and from disks."""
+    """Omits ended threads. Seconds of user code, the kernel and run queues; MB written and read."""
     counters = {}
     for node in cluster.list_nodes(*ROLES):
         for pid in list_process_tree(node.pid):
@@ -241,7 +243,9 @@ def run_phases(run: Run, answer_sample: AnswerSample) -> None:
         end_time = start_time + run.arguments.seconds - 3
         with ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as pool:
             reader_task, writer_task = (
-                pool.submit(collect_samples, dsn, SAMPLE_INTERVAL_SECONDS * factor, end_time)
+                pool.submit(
+                    collect_samples, dsn, SAMPLE_INTERVAL_SECONDS * factor, end_time, SCAN_CPUS
+                )
                 for dsn, factor in [(run.cluster.reader_dsn, 1), (run.cluster.dsn, 5)]
             )
             reader_samples.extend(reader_task.result())
