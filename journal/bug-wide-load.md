@@ -19,7 +19,13 @@
 The first version kept delaying a transaction while another session waited for its locks. An independent tester (a model) of scan nodes measured one-row updates of up to 9.5 s
 while a restarted node caught up. The delay now yields to lock waits, and that script's longest update took 0.9 s.
 
+That version yielded to a wait for any table or advisory lock, whoever held it. A second tester's idle waiter for an advisory lock made a scan after a load take 17.6 s instead of 0.8 s.
+Now only a wait that conflicts with one of the backend's own locks counts, for both rates. A load that does block a session, or that dozens of sessions share, could still make
+scans time out. So from a third of `scan.freshness_timeout` on, the yield ends after a sixth of it, and transactions above 4 KiB lose most of their session's allowance.
+
 **Cost.** Such a load runs at the scan nodes' speed. A scan node that stops while it lags delays batches for up to one more second, and one that is cut off from the log for up to two.
-Sessions of short transactions keep 256 KiB/s each, so enough of them together can still outrun the nodes. So can one large transaction while a session waits for a lock. The scan protocol has version 9, and older nodes slow nothing.
+At the default timeout, a session that is blocked for over 5 s while scan nodes are 10 s behind waits longer, because the batch then runs at their speed.
+Sessions whose transactions have at most 4 KiB keep 256 KiB/s each, so enough of them can still outrun the nodes. The writer cannot tell them from the payments that scans must not slow. The scan protocol has version 9, and older nodes slow nothing.
 
 **Test.** `tests/test_scan_pacing.py`. It replaces an expected failure that compared the CPU times of the node and the writer, which assumed the first option.
+Its wide loads only show that pacing works for such rows: without it, the applied share was 0.29 to 0.72, on both sides of their threshold. The other tests limit the scan node's link to a fifth of the load's rate.

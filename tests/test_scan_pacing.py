@@ -1,15 +1,18 @@
 """A load that scan nodes cannot follow is slowed, and a paused scan node slows none."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
 from harness.cluster import parse_lsn, wait_until
+from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.writer import pause_processes, wait_for_wait_event
 
 COLUMN_COUNT = 1000
 ROW_COUNT = 600_000
+LINK_BYTES_PER_SECOND = 4 << 20
+UPDATE_LOAN = "UPDATE loans SET balance = balance + 1"
 
 
 @pytest.fixture
@@ -35,7 +38,7 @@ def get_insert_lsn(cluster):
 
 def get_applied_lsn(cluster):
     shards = cluster.wait_for_report_field("scan1", "scan")["shards"]
-    return min(shard["applied_lsn"] for shard in shards)
+    return min((shard["applied_lsn"] for shard in shards), default=0)
 
 
 @pytest.mark.parametrize("transaction_row_count", [ROW_COUNT, 2000, 500])
@@ -47,26 +50,8 @@ def test_scan_node_has_applied_most_of_a_wide_load_at_its_end(cluster, transacti
         assert get_applied_lsn(cluster) - start_lsn > 0.6 * (end_lsn - start_lsn)
 
 
-@pytest.mark.xfail(reason="a load is not delayed while a session waits for a lock", strict=False)
-def test_scan_node_has_applied_most_of_a_wide_load_that_blocks_a_session(cluster):
-    cluster.query("CREATE TABLE loans AS SELECT 0 AS balance")
-    start_lsn, update = get_insert_lsn(cluster), "UPDATE loans SET balance = balance + 1"
-    # `loader` closes first, which releases its row lock before `executor` joins its thread.
-    with cluster.connect() as waiter, ThreadPoolExecutor() as executor, cluster.connect() as loader:
-        loader.execute(f"BEGIN; {update}")
-        waiter_pid = waiter.info.backend_pid
-        executor.submit(waiter.execute, update)
-        with cluster.connect() as observer:
-            wait_for_wait_event(observer, waiter_pid, "transactionid")
-        loader.execute(f"INSERT INTO features (id) SELECT generate_series(1, {ROW_COUNT})")
-        end_lsn = get_insert_lsn(cluster)
-        assert get_applied_lsn(cluster) - start_lsn > 0.6 * (end_lsn - start_lsn)
-
-
-@pytest.mark.parametrize("event", ["pause", "lock_wait"])
-def test_delays_end_when_the_scan_node_is_paused_or_a_session_waits_for_the_load(cluster, event):
-    cluster.query("CREATE TABLE loans AS SELECT 0 AS balance")
-    start_lsn, update = get_insert_lsn(cluster), "UPDATE loans SET balance = balance + 1"
+def test_delays_end_when_the_scan_node_is_paused(cluster):
+    start_lsn = get_insert_lsn(cluster)
     with (
         cluster.connect() as loader,
         cluster.connect() as observer,
@@ -84,14 +69,132 @@ def test_delays_end_when_the_scan_node_is_paused_or_a_session_waits_for_the_load
 
         load = executor.submit(
             loader.execute,
-            f"{update}; INSERT INTO features (id) SELECT generate_series(1, 100000000)",
+            "INSERT INTO features (id) SELECT generate_series(1, 100000000)",
         )
         stack.callback(loader.cancel)
         wait_until(lambda: get_insert_lsn(cluster) > start_lsn + (25 << 20), "the load has begun")
         wait_for_wait_event(observer, pid, "WalThrottle")
-        if event == "pause":
-            stack.enter_context(pause_processes([cluster.get_node("scan1").pid]))
-        else:
-            executor.submit(cluster.query, update)
+        stack.enter_context(pause_processes([cluster.get_node("scan1").pid]))
         wait_until(has_run_without_delays, "the load is no longer delayed")
         assert not load.done()
+
+
+@contextmanager
+def start_with_slow_link(start_cluster, freshness_timeout):
+    """The scan node receives WAL at `LINK_BYTES_PER_SECOND`, whatever the machine's speed."""
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--config=repair.enabled=false",
+        f"--config=scan.freshness_timeout={freshness_timeout}",
+    )
+    cluster.query("CREATE TABLE loans AS SELECT 0 AS balance; CREATE TABLE branches ()")
+    cluster.kill_nodes("scan1")
+    faults = LinkFaults(bytes_per_second=LINK_BYTES_PER_SECOND)
+    with run_node_behind_proxies(cluster, "scan1", ["log1", "log2", "log3"], faults):
+        cluster.wait_for_node_reports("scan1")
+        lsn = get_insert_lsn(cluster)
+        wait_until(lambda: get_applied_lsn(cluster) >= lsn, "scan1 follows the log")
+        yield cluster
+
+
+def start_load(connection, message_bytes=256 << 10, session_count=1, commits_each_message=False):
+    """Without delays, `session_count` of these loads write up to five times the link's rate."""
+    interval = message_bytes * session_count / (5 * LINK_BYTES_PER_SECOND)
+    sql = f"""DO $$ BEGIN LOOP
+        PERFORM pg_logical_emit_message(true, '', repeat('x', {message_bytes}));
+        {"COMMIT;" if commits_each_message else ""} PERFORM pg_sleep({interval});
+    END LOOP; END $$"""
+    connection.pgconn.send_query(sql.encode())
+
+
+def open_session(cluster, stack):
+    """`stack` terminates the backend, which can be running a query."""
+    connection = cluster.connect()
+    stack.callback(connection.close)
+    stack.callback(cluster.query, f"SELECT pg_terminate_backend({connection.info.backend_pid})")
+    return connection
+
+
+def start_lock_wait(cluster, stack, sql):
+    waiter = open_session(cluster, stack)
+    waiter.pgconn.send_query(sql.encode())
+    with cluster.connect() as observer:
+        events = ["advisory", "relation", "transactionid", "virtualxid"]
+        wait_for_wait_event(observer, waiter.info.backend_pid, *events)
+
+
+def wait_until_load_is_paced(cluster, timeout=60):
+    samples = []
+
+    def has_paced_interval():
+        applied_lsn, insert_lsn = get_applied_lsn(cluster), get_insert_lsn(cluster)
+        samples.append((applied_lsn, insert_lsn))
+        return any(
+            applied_lsn - old_applied_lsn >= 4 * LINK_BYTES_PER_SECOND
+            and insert_lsn - old_insert_lsn < 1.5 * (applied_lsn - old_applied_lsn)
+            for old_applied_lsn, old_insert_lsn in samples
+        )
+
+    wait_until(has_paced_interval, "the load has about the rate of the scan node", timeout)
+
+
+@pytest.mark.parametrize(
+    ("message_bytes", "session_count"),
+    [
+        (64 << 10, 1),
+        (32 << 10, 48),
+        pytest.param(
+            4000,
+            48,
+            marks=pytest.mark.xfail(reason="each session keeps 256 KiB/s", raises=TimeoutError),
+        ),
+    ],
+)
+def test_short_transactions_are_paced(start_cluster, message_bytes, session_count):
+    with start_with_slow_link(start_cluster, "6s") as cluster, ExitStack() as stack:
+        for connection in [open_session(cluster, stack) for _ in range(session_count)]:
+            start_load(connection, message_bytes, session_count, commits_each_message=True)
+        wait_until_load_is_paced(cluster, timeout=60 if message_bytes > 4096 else 10)
+
+
+def test_load_is_paced_while_sessions_wait_for_the_locks_of_another(start_cluster):
+    with start_with_slow_link(start_cluster, "1h") as cluster, ExitStack() as stack:
+        holder, loader = open_session(cluster, stack), open_session(cluster, stack)
+        holder.execute(f"BEGIN; {UPDATE_LOAN}; SELECT pg_advisory_lock(1); ANALYZE branches")
+        # The second statement waits for a table that the loader also has locked.
+        for sql in ["SELECT pg_advisory_lock(1)", "ANALYZE branches", UPDATE_LOAN]:
+            start_lock_wait(cluster, stack, sql)
+        start_lock_wait(cluster, stack, "CREATE INDEX CONCURRENTLY ON loans (balance)")
+        loader.execute("BEGIN; INSERT INTO branches DEFAULT VALUES")
+        start_load(loader)
+        wait_until_load_is_paced(cluster)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        UPDATE_LOAN,
+        "SELECT pg_advisory_lock(1)",
+        "TRUNCATE loans",
+        "CREATE INDEX CONCURRENTLY ON loans (balance)",
+    ],
+)
+def test_load_that_blocks_a_session_is_not_paced_at_a_harmless_lag(start_cluster, sql):
+    with start_with_slow_link(start_cluster, "1h") as cluster, ExitStack() as stack:
+        loader = open_session(cluster, stack)
+        loader.execute(f"BEGIN; {UPDATE_LOAN}; SELECT pg_advisory_lock(1)")
+        start_lock_wait(cluster, stack, sql)
+        start_load(loader)
+        wait_until(
+            lambda: get_insert_lsn(cluster) - get_applied_lsn(cluster) > 12 * LINK_BYTES_PER_SECOND,
+            "the load is far ahead of the scan node",
+        )
+
+
+def test_load_that_blocks_a_session_is_paced_before_scans_time_out(start_cluster):
+    with start_with_slow_link(start_cluster, "6s") as cluster, ExitStack() as stack:
+        loader = open_session(cluster, stack)
+        loader.execute(f"BEGIN; {UPDATE_LOAN}")
+        start_lock_wait(cluster, stack, UPDATE_LOAN)
+        start_load(loader)
+        wait_until_load_is_paced(cluster)

@@ -170,12 +170,12 @@ pub(crate) fn end_transaction() {
     LAST_RESERVATION.take();
 }
 
-/// Returns whether any process has waited long for a lock that this transaction can hold. A delay
+/// Returns whether any process has waited long for a lock that this backend holds. A delay
 /// would then extend the wait.
 pub(crate) fn has_long_lock_wait() -> bool {
     // SAFETY: `allProcs` has `allProcCount` entries in shared memory. `waitStart` is an atomic
     // timestamp, which is 0 unless its process waits for a lock. `waitLock` is null or points into
-    // the shared lock table, and an outdated tag only misjudges one delay.
+    // the shared lock table, and an outdated tag or mode only misjudges one delay.
     unsafe {
         let max_start_time = pg_sys::GetCurrentTimestamp() - LONG_LOCK_WAIT_MICROSECONDS;
         (0..(*pg_sys::ProcGlobal).allProcCount as usize).any(|index| {
@@ -184,19 +184,32 @@ pub(crate) fn has_long_lock_wait() -> bool {
             let lock = (&raw const (*process).waitLock).read_volatile();
             (1..max_start_time).contains(&start_time.load(Relaxed).cast_signed())
                 && !lock.is_null()
-                && can_hold_lock((&raw const (*lock).tag).read_volatile())
+                && holds_conflicting_lock(
+                    (&raw const (*lock).tag).read_volatile(),
+                    (&raw const (*process).waitLockMode).read_volatile(),
+                )
         })
     }
 }
 
-/// The holder of a tuple lock is itself waiting for a transaction.
-fn can_hold_lock(tag: pg_sys::LOCKTAG) -> bool {
-    match tag.locktag_type.into() {
-        // SAFETY: the function reads the backend's own state.
-        pg_sys::LockTagType::LOCKTAG_TRANSACTION => unsafe {
-            pg_sys::TransactionIdIsCurrentTransactionId(tag.locktag_field1.into())
-        },
-        lock_type => lock_type != pg_sys::LockTagType::LOCKTAG_TUPLE,
+fn holds_conflicting_lock(tag: pg_sys::LOCKTAG, requested_mode: pg_sys::LOCKMODE) -> bool {
+    // SAFETY: all of these read constants or the backend's own state, and it has a transaction.
+    unsafe {
+        match tag.locktag_type.into() {
+            // The holder of a tuple lock is itself waiting for a transaction.
+            pg_sys::LockTagType::LOCKTAG_TUPLE => false,
+            // The backend's lock table has neither this lock nor that of a released savepoint's XID.
+            pg_sys::LockTagType::LOCKTAG_VIRTUALTRANSACTION => {
+                tag.locktag_field1.cast_signed() == pg_sys::MyProcNumber
+            }
+            pg_sys::LockTagType::LOCKTAG_TRANSACTION => {
+                pg_sys::TransactionIdIsCurrentTransactionId(tag.locktag_field1.into())
+            }
+            _ => (1..=pg_sys::MaxLockMode.cast_signed()).any(|mode| {
+                pg_sys::DoLockModesConflict(mode, requested_mode)
+                    && pg_sys::LockHeldByMe(&tag, mode, false)
+            }),
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use lakeshared_plan::ScanRequest;
 use lakeshared_types::Lsn;
 use parking_lot::Mutex;
 
-use crate::bulk_rate::RateSchedule;
+use crate::bulk_rate::{RateSchedule, has_long_lock_wait};
 use crate::ffi::has_xid;
 use crate::scan_lag::{MIN_BYTES_PER_SECOND, REPORT_TIMEOUT, Report, ScanLag};
 use crate::shared::get_shared;
@@ -26,6 +26,12 @@ const MAX_CATCH_UP_TIME: Duration = Duration::from_secs(1);
 const FRESHNESS_TIMEOUT_DIVISOR: u32 = 6;
 /// and only in a backend that has exceeded `MIN_BYTES_PER_SECOND` by this much time's worth.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
+/// The lag is critical while a shard needs this part of `scan.freshness_timeout` to catch up.
+const CRITICAL_LAG_DIVISOR: u32 = 3;
+/// During a critical lag, each byte of a short transaction beyond this size
+const SMALL_TRANSACTION_BYTES: u64 = 4 << 10;
+/// counts this many times toward its backend's `MIN_BYTES_PER_SECOND`.
+const CRITICAL_BYTE_WEIGHT: u64 = 16;
 /// Bounds each delay, between rows or after a commit.
 const MAX_DELAY: Duration = Duration::from_secs(5);
 
@@ -36,6 +42,8 @@ thread_local! {
     static DELAY_END_TIME: Cell<Option<Duration>> = const { Cell::new(None) };
     /// Until when the backend's short transactions have used up `MIN_BYTES_PER_SECOND`.
     static ALLOWANCE_END_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// When the transaction first skipped a delay because it blocked another process.
+    static BLOCKING_START_TIME: Cell<Option<Duration>> = const { Cell::new(None) };
 }
 
 pub(crate) struct ScanPacingState {
@@ -44,6 +52,8 @@ pub(crate) struct ScanPacingState {
     batch_expiration_time: AtomicU64,
     /// The same for shorter transactions.
     short_expiration_time: AtomicU64,
+    /// The same for a critical lag.
+    critical_expiration_time: AtomicU64,
     schedule: RateSchedule,
 }
 
@@ -82,22 +92,50 @@ pub(crate) fn poll_scan_node(node_name: &str, connection: &mut Connection) -> Re
         applied_lsns,
     };
     scan_lag.add_report(node_name, report);
-    let long_time = get_shared().config.scan.freshness_timeout / FRESHNESS_TIMEOUT_DIVISOR;
-    let [batch_rate, short_rate] = [MAX_CATCH_UP_TIME, long_time.max(MAX_CATCH_UP_TIME)]
-        .map(|catch_up_time| scan_lag.compute_rate(time, catch_up_time));
+    let critical_lag = get_shared().config.scan.freshness_timeout / CRITICAL_LAG_DIVISOR;
+    let [batch_rate, short_rate, critical_rate] = [MAX_CATCH_UP_TIME, get_long_lag(), critical_lag]
+        .map(|catch_up_time| scan_lag.compute_rate(time, catch_up_time.max(MAX_CATCH_UP_TIME)));
     match batch_rate {
         Some(bytes_per_second) => state.bytes_per_second.store(bytes_per_second, Relaxed),
         None => state.schedule.reset_delay(),
     }
-    let [batch_time, short_time] = [batch_rate, short_rate]
+    let [batch_time, short_time, critical_time] = [batch_rate, short_rate, critical_rate]
         .map(|rate| rate.map_or(0, |_| (time + REPORT_TIMEOUT).as_nanos() as u64));
     state.batch_expiration_time.store(batch_time, Relaxed);
     state.short_expiration_time.store(short_time, Relaxed);
+    state.critical_expiration_time.store(critical_time, Relaxed);
     Ok(())
 }
 
 pub(crate) fn are_scan_nodes_lagging() -> bool {
     is_unexpired(&get_state().batch_expiration_time)
+}
+
+fn is_lag_critical() -> bool {
+    is_unexpired(&get_state().critical_expiration_time)
+}
+
+fn get_long_lag() -> Duration {
+    get_shared().config.scan.freshness_timeout / FRESHNESS_TIMEOUT_DIVISOR
+}
+
+/// Returns whether a transaction that keeps its locks must wait. One that blocks another process
+/// does so only once it has been exempt for [`get_long_lag`], and while the lag is critical.
+pub(crate) fn must_delay_open_transaction() -> bool {
+    if !are_scan_nodes_lagging() {
+        return false;
+    }
+    if !has_long_lock_wait() {
+        return true;
+    }
+    let now = read_boot_clock();
+    let start_time = BLOCKING_START_TIME.get().unwrap_or(now);
+    BLOCKING_START_TIME.set(Some(start_time));
+    now > start_time + get_long_lag() && is_lag_critical()
+}
+
+pub(crate) fn end_transaction() {
+    BLOCKING_START_TIME.take();
 }
 
 /// Takes `byte_count` of a batch's WAL from the rate. Vacuum and pruning have no XID, and add no rows.
@@ -108,15 +146,19 @@ pub(crate) fn reserve_batch_bytes(byte_count: u64, now: Duration) {
 }
 
 /// Takes the WAL of a committed transaction that is no batch from the rate, unless the backend is
-/// within `MIN_BYTES_PER_SECOND`. The delay never holds it below that.
+/// within `MIN_BYTES_PER_SECOND`. Only a critical lag can hold it below that.
 pub(crate) fn reserve_short_transaction(byte_count: u64) {
     if !is_unexpired(&get_state().short_expiration_time) {
         return;
     }
     let now = read_boot_clock();
     let start_time = (ALLOWANCE_END_TIME.get()).clamp(now.saturating_sub(MAX_BURST_DURATION), now);
-    let end_time =
-        start_time + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND as f64);
+    let extra_bytes = match is_lag_critical() {
+        true => byte_count.saturating_sub(SMALL_TRANSACTION_BYTES) * (CRITICAL_BYTE_WEIGHT - 1),
+        false => 0,
+    };
+    let end_time = start_time
+        + Duration::from_secs_f64((byte_count + extra_bytes) as f64 / MIN_BYTES_PER_SECOND as f64);
     ALLOWANCE_END_TIME.set(end_time);
     if end_time > now {
         DELAY_END_TIME.set(Some(

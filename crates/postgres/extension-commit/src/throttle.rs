@@ -19,7 +19,9 @@ use crate::cancellation::restore_cancellation;
 use crate::ffi::{can_process_interrupts, exit_if_postmaster_died, has_xid, is_client_backend};
 use crate::lease::{MajorityWait, raise_majority_error, wait_for_writable_log};
 use crate::outcome::is_committing;
-use crate::scan_pacing::{are_scan_nodes_lagging, reserve_short_transaction, take_delay_end_time};
+use crate::scan_pacing::{
+    self, are_scan_nodes_lagging, reserve_short_transaction, take_delay_end_time,
+};
 use crate::shared::get_shared;
 
 /// How far a bulk transaction can be ahead of the log majority. Other commits queue behind this.
@@ -127,9 +129,7 @@ pub(crate) fn delay_transaction() {
     if is_bulk_transaction()
         && let Some(end_time) = take_delay_end_time()
     {
-        wait_while(end_time, || {
-            are_scan_nodes_lagging() && !bulk_rate::has_long_lock_wait()
-        });
+        wait_while(end_time, scan_pacing::must_delay_open_transaction);
     }
     let mut limit_wait = LimitWait::default();
     while lsn > get_limit_lsn() && !is_interrupted() {
@@ -193,6 +193,7 @@ pub(crate) extern "C-unwind" fn delay_committed_batch(
 pub(crate) fn end_transaction() {
     EARLIER_WAL_BYTES.store(get_total_wal_bytes(), Relaxed);
     bulk_rate::end_transaction();
+    scan_pacing::end_transaction();
 }
 
 fn is_interrupted() -> bool {
