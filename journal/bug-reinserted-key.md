@@ -18,12 +18,15 @@ The first attempt used that search in both levels. A tester (a model) showed tha
 does, and that the search ran index expressions as the reading role. The second covered only the top-level statements of `REPEATABLE READ`. A tester (a model) of the third showed that parallel workers
 planned the queries of functions with the key, so such a transaction now starts no workers.
 
-**Open.** In `READ COMMITTED`, a `STABLE` function that a later action of a rule calls shares that snapshot, and its plans on pages rely on the index. Noticing the row
-in that level would discard all cached plans after each concurrent update that is not HOT. Noticing it only during a rule is not enough,
-since a HOT update of a newer row version adds the second row without any index check. `test_a_stable_function_in_a_rule_can_see_two_rows_with_one_key[join]` is an expected failure.
+In `READ COMMITTED`, a `STABLE` function that a later action calls shares the rule's snapshot, and its plans on pages still relied on the index. Now the start of such an action
+marks its snapshot, also for parallel workers. Under a marked snapshot the planner treats unique indexes as deferrable, and cached plans and those of SQL functions are made again. The new plans
+are transient. A `VOLATILE` function or a trigger that takes its own snapshot keeps its cached plans.
+
+**Rejected.** Noticing the removed row in `READ COMMITTED` would discard all cached plans after each concurrent update that is not HOT. Noticing it only during a rule is not enough,
+since a HOT update of a newer row version adds the second row without any index check.
 
 **Cost.** In the two higher levels, a second fetch of each removed row that a unique check meets, and a copy of each query of a SQL function. The later
-actions of a rule keep unused joins and group keys. In `READ COMMITTED`, an index search for each
+actions of a rule, their `STABLE` functions and their SQL functions keep unused joins and group keys. A query of such a `STABLE` function is planned again in each transaction. In `READ COMMITTED`, an index search for each
 such key and scan. Not measured.
 
 **Test.** The tests of keys that a transaction writes, in `tests/test_planner_assumptions.py`.

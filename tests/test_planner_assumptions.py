@@ -49,6 +49,15 @@ KEY_QUERIES = {
     "SELECT count(*) FROM loans WHERE EXISTS (SELECT FROM unnest(fees) fee WHERE fee > 100)": 1,
 }
 
+# `{}` is a query. PL/pgSQL keeps the plans of a SQL function for the transaction.
+STABLE_BODIES = {
+    "query": "RETURN ({})",
+    "cursor": "FOR total IN {} LOOP RETURN total; END LOOP",
+    "sql_function": "RETURN run_key_query()",
+}
+LOAN_SCAN_COUNT_SQL = """(pg_stat_get_xact_numscans('loans'::regclass)
+    + pg_stat_get_xact_numscans('loans_pkey'::regclass))"""
+
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
@@ -230,20 +239,44 @@ def test_the_actions_of_a_rule_can_see_two_rows_with_one_key(cluster, isolation_
             assert insert_request(connection) == [(expected_value,)], sql
 
 
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT count(*) FROM (SELECT DISTINCT id, balance FROM loans) s",
-        pytest.param(LEFT_JOIN_SQL, marks=pytest.mark.xfail(reason="its plan relies on the key")),
-    ],
-    ids=["distinct", "join"],
-)
-def test_a_stable_function_in_a_rule_can_see_two_rows_with_one_key(cluster, sql):
-    cluster.query(f"""CREATE OR REPLACE FUNCTION count_loans() RETURNS bigint STABLE
-        LANGUAGE plpgsql AS 'BEGIN RETURN ({sql}); END'""")
-    create_replacing_rule(cluster, "SELECT count_loans()")
-    with connect(cluster, "prefer") as connection:
-        assert insert_request(connection) == [(KEY_QUERIES[sql],)]
+@pytest.mark.parametrize("mode", ["prefer", "off"])
+@pytest.mark.parametrize("body", STABLE_BODIES.values(), ids=STABLE_BODIES)
+def test_a_stable_function_in_a_rule_can_see_two_rows_with_one_key(cluster, body, mode):
+    for sql, expected_value in KEY_QUERIES.items():
+        cluster.query(f"""SET LOCAL check_function_bodies = off;
+            CREATE OR REPLACE FUNCTION run_key_query() RETURNS bigint STABLE LANGUAGE sql
+                AS $${sql}$$;
+            CREATE OR REPLACE FUNCTION count_loans() RETURNS bigint STABLE LANGUAGE plpgsql
+                AS $$DECLARE total bigint; BEGIN {body.format(sql)}; END$$""")
+        create_replacing_rule(cluster, "SELECT count_loans()")
+        with connect(cluster, mode) as connection:
+            # This call caches the plans that rely on the key.
+            connection.execute("BEGIN; SELECT count_loans()")
+            assert insert_request(connection) == [(expected_value,)], sql
+
+
+def test_a_parallel_worker_in_a_rule_can_see_two_rows_with_one_key(cluster):
+    cluster.query(f"""CREATE OR REPLACE FUNCTION count_in_worker() RETURNS bigint STABLE
+        PARALLEL SAFE LANGUAGE plpgsql AS 'BEGIN RETURN ({LEFT_JOIN_SQL}); END'""")
+    create_replacing_rule(cluster, "SELECT count_in_worker()")
+    with connect(cluster, "off") as connection:
+        connection.execute("SET debug_parallel_query = on")
+        assert insert_request(connection) == [(201,)]
+
+
+@pytest.mark.parametrize("volatility", ["STABLE", "VOLATILE"])
+def test_a_function_relies_on_a_key_unless_it_shares_the_snapshot_of_a_rule(cluster, volatility):
+    cluster.query(f"""CREATE OR REPLACE FUNCTION count_scans() RETURNS bigint {volatility}
+        LANGUAGE plpgsql AS $$DECLARE
+            count_before bigint := {LOAN_SCAN_COUNT_SQL};
+        BEGIN
+            PERFORM ({LEFT_JOIN_SQL});
+            RETURN {LOAN_SCAN_COUNT_SQL} - count_before;
+        END$$""")
+    create_replacing_rule(cluster, "SELECT count_scans() > 0")
+    with connect(cluster, "off") as connection:
+        assert insert_request(connection) == [(volatility == "STABLE",)]
+        assert connection.execute("SELECT count_scans()").fetchall() == [(0,)]
 
 
 @pytest.mark.parametrize("mode", ["off", "prefer"])
