@@ -1,12 +1,18 @@
-# `WHERE CURRENT OF` fails for a bound portal
+# `WHERE CURRENT OF` failed for a bound portal
 
 **Found by.** An independent tester (a model) of analytic SQL.
 
 **Symptom.** After `Bind` created a portal and `Execute` fetched one row, `UPDATE ... WHERE CURRENT OF` failed with `24000`. It worked with `lakeshared.columnar = off`.
 
-**Cause.** Only `DECLARE` tells the planner that a query is a cursor, so the portal has a columnar scan, which has no current tuple address.
+**Cause.** Only `DECLARE` tells the planner that a query is a cursor, so the portal has a columnar scan, which had no current tuple address.
 
-**Fix.** None. A prepared statement has one plan for all of its portals. Drivers also use named portals to fetch large results in parts, so pages for all of them would take those
-queries off the scan nodes. `FOR UPDATE` selects pages, and PostgreSQL recommends it for such cursors.
+**Fix.** On the writer, if the first run of a named portal has a row limit, each scan of one table whose rows the portal returns also requests `ctid` and `tableoid`.
+A hook (patch 0507) gives those of the current row to `WHERE CURRENT OF`, or searches the row path if the scan uses that.
 
-**Test.** `test_where_current_of_finds_the_row_of_a_bound_portal`, whose second case is an expected failure.
+**Rejected.** Pages for all named portals: drivers use them to fetch large results in parts, and a prepared statement has one plan for all of its portals.
+
+**Limit.** A query with a subquery or `ORDER BY` can still need `FOR UPDATE`. PostgreSQL documents that the success of such a cursor depends on its plan.
+
+**Cost.** Two more columns in the result of such a scan. Not measured.
+
+**Test.** `tests/test_pushdown_portals.py`.

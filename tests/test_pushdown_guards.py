@@ -1,14 +1,11 @@
 """A row that a query excludes raises no error, and a cursor moves as it does in PostgreSQL."""
 
-import os
 import re
-import socket
 
 import pytest
 from psycopg import errors, pq
 
 from harness.differential.compare import get_outcome, list_columnar_scans
-from harness.wire_protocol import build_parse, exchange_messages
 
 SETUP_SQL = """
     CREATE TABLE events AS SELECT n AS id, n % 3 AS kind, n::text AS name
@@ -450,20 +447,5 @@ def test_a_cursor_without_scroll_is_not_materialized(cluster):
 def test_where_current_of_finds_a_table_below_union_all_or_a_subquery(columnar, sql):
     with columnar.transaction(force_rollback=True):
         columnar.execute(f"DECLARE ids CURSOR FOR {sql}; FETCH ids")
-        deleted_rows = columnar.execute("DELETE FROM events WHERE CURRENT OF ids RETURNING id")
-        assert deleted_rows.fetchall() == [(5,)]
-
-
-@pytest.mark.parametrize(
-    "locking_clause",
-    ["FOR UPDATE", pytest.param("", marks=pytest.mark.xfail(reason="Bind plans no cursor"))],
-)
-def test_where_current_of_finds_the_row_of_a_bound_portal(columnar, locking_clause):
-    parse = build_parse("", f"SELECT id FROM events WHERE id % 30000 = 5 {locking_clause}")
-    bind, execute = (b"B", b"ids\0" + bytes(7)), (b"E", b"ids\0" + (1).to_bytes(4))
-    with columnar.transaction(force_rollback=True):
-        with socket.socket(fileno=os.dup(columnar.fileno())) as stream:
-            stream.settimeout(60)
-            assert b"D" in exchange_messages(stream, parse, bind, execute)
         deleted_rows = columnar.execute("DELETE FROM events WHERE CURRENT OF ids RETURNING id")
         assert deleted_rows.fetchall() == [(5,)]

@@ -124,6 +124,13 @@ impl RowStream {
         Some(ScanError::from_row_error(&payload))
     }
 
+    /// Returns the `column_count` values of the row that was stored last.
+    pub fn list_current_values(&self, column_count: usize) -> Option<Vec<pg_sys::Datum>> {
+        let rows = self.rows.borrow();
+        let row_index = rows.next_row_index.checked_sub(1)?;
+        Some(rows.batch.get_row(row_index, column_count).0.to_vec())
+    }
+
     pub fn start_batch(
         &mut self,
         mut batch: ResultBatch,
@@ -149,7 +156,7 @@ impl RowStream {
     /// Returns whether there is one.
     ///
     /// # Safety
-    /// `slot` must be virtual, and have `column_count` columns.
+    /// `slot` must be virtual, and have at most the `column_count` columns of a row.
     pub unsafe fn store_row(&mut self, slot: *mut TupleTableSlot, column_count: usize) -> bool {
         let rows = &mut *self.rows.borrow_mut();
         if rows.next_row_index >= rows.batch.get_row_count() {
@@ -166,6 +173,7 @@ impl RowStream {
             if u32::from((*slot).tts_flags) & pg_sys::TTS_FLAG_SHOULDFREE != 0 {
                 pg_sys::ExecClearTuple(slot);
             }
+            let column_count = (*(*slot).tts_tupleDescriptor).natts as usize;
             (*slot).tts_values.copy_from(values.as_ptr(), column_count);
             (*slot)
                 .tts_isnull

@@ -413,7 +413,7 @@ unsafe extern "C-unwind" fn create_scan_plan(
     }
 
     // Without the projection flag, the planner leaves `target_list` equal to the row plan's. With
-    // `scanrelid` 0, WHERE CURRENT OF reports an error instead of reading a tuple address.
+    // `scanrelid` 0, WHERE CURRENT OF reads no tuple address from the scan slot.
     let mut scan = pg_sys::CustomScan {
         custom_plans: row_plans,
         custom_exprs: copy_expression_list(&fragment.runtime_constants),

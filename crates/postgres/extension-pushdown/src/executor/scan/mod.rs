@@ -1,5 +1,6 @@
 //! The state machine of one ColumnarScan.
 
+pub mod current_row;
 mod request;
 
 use std::ptr;
@@ -241,7 +242,7 @@ impl ColumnarScan {
         // Any earlier error is that of a row which the node's filter has rejected.
         self.attempts.late_error = None;
         while let Phase::Streaming(stream) = &mut self.phase {
-            // SAFETY: The scan slot is virtual, and has a column for each layout.
+            // SAFETY: The scan slot is virtual, and each of its columns has a layout.
             if unsafe { stream.store_row(slot, self.output_layouts.len()) } {
                 self.attempts.late_error = stream.get_row_error();
                 if self.attempts.late_error.is_some() && self.attempts.missing_index.is_some() {

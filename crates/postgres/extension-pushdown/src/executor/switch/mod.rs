@@ -32,6 +32,7 @@ pub use self::invalidation::{
 use self::row_buffer::RowBuffer;
 use super::partial_reads::assign_read_extents;
 use super::row_order::{SCAN_COUNT, has_caller_snapshot, relax_row_order};
+use super::scan::current_row::{install_cursor_hook, may_position_cursor, request_row_identities};
 use super::snapshot::get_scan_lsn;
 use crate::nodes::{Pointer, read_list};
 use crate::planner::{find_attached_query, plan_on_scan_nodes};
@@ -83,6 +84,7 @@ thread_local! {
 pub fn install_executor_hooks() {
     invalidation::register_invalidation_callbacks();
     history::allocate_counters();
+    install_cursor_hook();
     // SAFETY: The postmaster has one thread.
     PREVIOUS_HOOKS.get_or_init(|| unsafe {
         (
@@ -162,7 +164,14 @@ unsafe extern "C-unwind" fn run_executor(
     is_single_run: bool,
 ) {
     let hook = PREVIOUS_HOOKS.get().and_then(|hooks| hooks.1);
-    let run = hook.unwrap_or(unguarded::standard_ExecutorRun);
+    // SAFETY: The arguments are those of the hook.
+    let run = move || unsafe {
+        if may_position_cursor(Pointer::new(execution), row_count) {
+            run_guarded(|| request_row_identities(Pointer::new(execution)));
+        }
+        let run = hook.unwrap_or(unguarded::standard_ExecutorRun);
+        run(execution, direction, row_count, is_single_run)
+    };
     // SAFETY: The arguments are those of the hook. No frame between a checkpoint and this one has a
     // destructor or an error handler.
     unsafe {
@@ -171,7 +180,7 @@ unsafe extern "C-unwind" fn run_executor(
         let Some(switch_memory) =
             find_switch_memory(query).filter(|_| is_forward && prepare_trial(query))
         else {
-            return run(execution, direction, row_count, is_single_run);
+            return run();
         };
         let QueryDesc {
             dest,
@@ -199,14 +208,14 @@ unsafe extern "C-unwind" fn run_executor(
                 second_plan: None,
                 record: None,
             }));
-            run(execution, direction, row_count, is_single_run);
+            run();
             0
         }) != 0;
         if let (true, Some(trial)) = (is_abandoned, TRIAL.take()) {
             RowBuffer::discard_rows(buffer);
             restart_executor(trial);
             pg_sys::CurrentMemoryContext = memory;
-            run(execution, direction, row_count, is_single_run);
+            run();
         }
         (*execution).dest = dest;
         run_guarded(|| pg_sys::pfree(buffer.as_ptr().cast()));
