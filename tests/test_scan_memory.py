@@ -149,10 +149,15 @@ def test_scans_succeed_after_cache_files_are_lost(cluster, connection, damage_ca
             damage_cache(cluster.get_node("scan1").data_directory)
             assert compare_scan_paths(connection, {name: sql}) == []
 
-    reload_count = cluster.read_log("scan1").count("reopening damaged stripes")
-    check_queries_after_damage()
-    assert cluster.read_log("scan1").count("reopening damaged stripes") > reload_count
+    def check_that_queries_reopen_stripes():
+        reload_count = cluster.read_log("scan1").count("reopening damaged stripes")
+        check_queries_after_damage()
+        assert cluster.read_log("scan1").count("reopening damaged stripes") > reload_count
+
+    check_that_queries_reopen_stripes()
     restart_from_images(cluster)
+    cluster.query("UPDATE entries SET amount = amount + 1 WHERE id % 11 = 0")
+    check_that_queries_reopen_stripes()
     # These deletions exceed the memory, so the node may close a stripe before its files are read.
     cluster.query("UPDATE entries SET amount = amount + 1 WHERE id % 3 > 0")
     check_queries_after_damage()
