@@ -8,9 +8,9 @@ A promise that was weakened because a run failed must be restored by fixing the 
 | Promise | The run, and what the manual said after it | State | Direction |
 |---|---|---|---|
 | A stopped writer hands over at once | A fault run timed out while a stopping writer kept its lease through an outage of the object store. 3f4e983 made that a known issue | [Fixed](bug-unlogged-rows-lost-at-stop.md): with a standby, the writer serves until it can upload. An outage that begins during the stop still keeps the lease for `writer.shutdown_timeout` | The remainder is the price of keeping unlogged rows |
-| The memory settings bound a scan node | [1,000 idle cursors](memory-grants.md) exceeded the query limit. Since f587a07, enough cursors may exceed it, and their bitmaps and 256 MiB of function results are outside every limit | The number of cursors is [bounded](bug-cursor-memory.md). The rest is open; `docs/internals/scheduler.md` and `expressions.md` still say so | Count bitmaps and function results as retained memory. Refuse a new cursor with `53000` once cursors hold a fixed part of the general pool, as f88bc2b did |
-| `flush --image` rewrites every changed stripe | It [timed out on 188 GB](storage-failover.md). Since f587a07, the manual says to repeat it | Open: `flush_layout` gives each shard one `storage.request_timeout` | Have storage nodes report the count of stripes that await an image, and restart the timeout when it falls. A plain retry would hang in an outage of the object store |
-| A replaced file stays for about twice `retention` | In [the hour](main-job-hour.md), the bucket grew by 100 bytes a payment with 10 s of retention. 5d09248 made that a known issue | Open, and the cause is unknown | Sum the bucket's bytes by kind of file during `bench.soak`. The suspects are log files, which may reach half of a shard's size before its stripes are imaged |
+| The memory settings bound a scan node | [1,000 idle cursors](memory-grants.md) exceeded the query limit. Since f587a07, enough cursors may exceed it, and their bitmaps and 256 MiB of function results are outside every limit | The number of cursors is [bounded](bug-cursor-memory.md). The rest is open; `docs/internals/scheduler.md` and `expressions.md` still say so | Count bitmaps and function results as retained memory |
+| `flush --image` rewrites every changed stripe | It [timed out on 188 GB](storage-failover.md). Since f587a07, the manual says to repeat it | [Fixed](bug-flush-image-timeout.md): it fails only if a shard makes no progress | |
+| A replaced file stays for about twice `retention` | In [the hour](main-job-hour.md), the bucket grew by 100 bytes a payment with 10 s of retention. 5d09248 made that a known issue | [No leak](bug-bucket-growth.md): the growth is log files, which have a tested bound | |
 | A dump does not mention the extension | A tester's restore into stock PostgreSQL failed after a grant. 630e4b5 weakened the sentence | [Fixed](bug-monitoring-grant-in-dump.md) for the release's `pg_dump`. Open for any other, with an expected failure | None is known that does not lose the grants in a restore into Lakeshared |
 
 None of the open ones had a small and safe fix.
