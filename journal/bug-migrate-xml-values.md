@@ -1,4 +1,4 @@
-# `migrate` changed `xml` values
+# `migrate` changed values with an inexact text form
 
 **Found by.** An independent tester (a model) of the operator's tools.
 
@@ -6,11 +6,17 @@
 
 **Cause.** `xml_out` drops a default declaration and one newline. `COPY`, replication and the checksum all used it, so the comparison could not see the first change.
 
-**Fix.** The checksum casts `xml` and `xml[]` columns to text, also with `--comparison-jobs 0`. `check` searches them for such values, and both commands print the remedy.
+The same held for `xml` inside other types, for the grouping of a `tsquery` and for the digits of a `seg`. The first fix cast only `xml` and `xml[]` columns to text in the checksum,
+and another tester (a model) showed that it missed nested domains.
+
+**Fix.** The source tests each such value against the one that its text denotes, in `check` and in the checksum's scan, also with `--comparison-jobs 0`. A query of the catalogs
+derives the path to every `xml`, `tsquery` or extension's value through domains, arrays, composite types, ranges and multiranges. An extension's type is tested unless its output function is known to be exact,
+by its default equality or else by its bytes. Both commands name the column, and print an `UPDATE` that accepts the change.
+
+**Rejected.** Casting a whole column's text back to its type would run the constraints of users' domains as a superuser. Hashing the binary form fails for `seg`, which has none.
 Binary replication is no alternative, because `xml_send` also rewrites the declaration. Copying those tables again during the cut-over was rejected: an interruption would leave a subscribed table empty.
 
-**Cost.** A database with such values must rewrite them first. `check` reads the tables with an `xml` column.
+**Cost.** A database with such values must rewrite them first. `check` reads the tables with a tested column, and the cut-over compares them even with `--comparison-jobs 0`.
 
-**Open.** Other values with an inexact text form change as they do in `pg_dump`: `xml` in a composite type or an array of a domain, the grouping of a `tsquery`, and the digits of a `seg`.
-
-**Test.** `test_xml_values_that_the_copy_would_change_are_refused` in `tests/test_migrate_schemas.py`. `test_value_with_an_inexact_text_form_is_kept` is an expected failure.
+**Test.** `test_xml_values_that_the_copy_would_change_are_refused`, `test_check_names_each_column_with_an_inexact_text_form` and
+`test_cut_over_refuses_a_value_with_an_inexact_text_form` in `tests/test_migrate_schemas.py`.

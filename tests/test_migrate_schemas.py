@@ -1,5 +1,7 @@
 """`migrate` keeps values and privileges, whatever the source's settings and schema are."""
 
+import re
+
 import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
@@ -274,14 +276,64 @@ def test_xml_values_that_the_copy_would_change_are_refused(cluster, stock_dsn, j
     migration.check_equal_rows("SELECT body::text, drafts::text[], parsed::text FROM contracts")
 
 
-@pytest.mark.xfail(reason="replication sends text, which omits the grouping of a tsquery")
-def test_value_with_an_inexact_text_form_is_kept(cluster, stock_dsn):
-    schema = """CREATE TABLE searches (id int PRIMARY KEY, query tsquery);
-        INSERT INTO searches VALUES (1, 'a & (b & c)')"""
-    migration = Migration(cluster, stock_dsn, "inexact_text", schema)
+INEXACT_TYPES = """CREATE EXTENSION seg; CREATE EXTENSION isn; CREATE EXTENSION btree_gist;
+    CREATE TYPE letter AS (dropped int, "Body" xml, value tsquery);
+    ALTER TYPE letter DROP ATTRIBUTE dropped;
+    CREATE DOMAIN document xml; CREATE DOMAIN documents xml[]; CREATE DOMAIN drafts documents;
+    CREATE DOMAIN mailbox letter[]; CREATE TYPE span AS RANGE (subtype = seg);"""
+DECLARED_XML = """'<?xml version="1.0"?><loan/>'::xml"""
+# A type, a value with an exact text form, and one with an inexact text form.
+INEXACT_VALUES = [
+    ("tsquery", "'a & b & c'", "'a & (b & c)'"),
+    ("seg", "'1.5 .. 2.5'", "'1.2345678'"),
+    ("letter", "ROW(NULL, '')", f"ROW({DECLARED_XML}, NULL)"),
+    ("document[]", "ARRAY['<loan/>', NULL]::xml[]", f"ARRAY[[NULL::xml], [{DECLARED_XML}]]"),
+    ("drafts", "'{}'", f"ARRAY[{DECLARED_XML}]"),
+    ("mailbox", "ARRAY[NULL::letter]", "ARRAY[ROW('<loan/>', 'a | (b | c)')::letter]"),
+    ("span_multirange", "'{(,1),[2,)}'", "span_multirange(span('1', '1.2345678'))"),
+]
+
+
+def test_check_names_each_column_with_an_inexact_text_form(cluster, stock_dsn):
+    schema = INEXACT_TYPES + "CREATE TABLE books (id isbn PRIMARY KEY, key gbtreekey8);"
+    schema += "INSERT INTO books VALUES ('0-393-04002-X'), ('0-11-000322-1!');"
+    for index, (type_name, exact_value, _) in enumerate(INEXACT_VALUES):
+        schema += f"""CREATE TABLE items{index} (id int PRIMARY KEY, value {type_name});
+            INSERT INTO items{index} VALUES (1, NULL), (2, {exact_value});"""
+    migration = Migration(cluster, stock_dsn, "inexact_check", schema)
+    migration.run_command("check")
+    for index, (_, _, inexact_value) in enumerate(INEXACT_VALUES):
+        run_sql(migration.source, f"INSERT INTO items{index} VALUES (3, {inexact_value})")
+    with pytest.raises(RuntimeError) as error:
+        migration.run_command("check")
+    pattern = r"in table public\.items(\d), .* column value, .*: (UPDATE .* NULL)"
+    remedies = dict(re.findall(pattern, str(error.value)))
+    assert sorted(map(int, remedies)) == list(range(len(INEXACT_VALUES)))
+    run_sql(migration.source, ";".join(remedies.values()))
     migration.run_command("start")
     migration.run_command("cut-over")
-    migration.check_equal_rows("SELECT query = 'a & (b & c)' FROM searches")
+    migration.check_equal_rows(
+        "SELECT id, tsquerysend(value) FROM items0 ORDER BY id",
+        "SELECT id, seg_lower(value)::float8 FROM items1 ORDER BY id",
+        'SELECT id, (value)."Body"::text FROM items2 ORDER BY id',
+    )
+
+
+@pytest.mark.parametrize(("persistence", "job_count"), [("", 0), ("", 2), ("UNLOGGED", 0)])
+def test_cut_over_refuses_a_value_with_an_inexact_text_form(
+    cluster, stock_dsn, persistence, job_count
+):
+    """`check` skips a table with such an index."""
+    schema = f"""CREATE FUNCTION negate(int) RETURNS int IMMUTABLE RETURN -$1;
+        CREATE {persistence} TABLE searches (id int PRIMARY KEY, "Query" tsquery);
+        CREATE INDEX ON searches (negate(id)); INSERT INTO searches VALUES (1, 'a & (b & c)')"""
+    migration = Migration(cluster, stock_dsn, f"inexact_text{persistence}{job_count}", schema)
+    migration.run_command("start")
+    with pytest.raises(RuntimeError, match=r'public\.searches differ: a tsquery .* column "Query"'):
+        migration.run_command("cut-over", f"--comparison-jobs={job_count}")
+    run_sql(migration.source, """UPDATE searches SET "Query" = 'a & b & c'""")
+    migration.run_command("cut-over", f"--comparison-jobs={job_count}")
+    migration.check_equal_rows('SELECT tsquerysend("Query") FROM searches')
 
 
 def test_triggers_policies_and_unvalidated_constraints_do_not_affect_the_copy(cluster, stock_dsn):

@@ -1,6 +1,6 @@
 //! The reasons for which a migration cannot start.
 
-use crate::tables::XML_HINT;
+use crate::text_forms::TextFormChecks;
 use crate::{Migration, Phase};
 
 const SELECT_LOCALE: &str = "
@@ -45,7 +45,7 @@ impl Migration {
                 .query_strings(include_str!("function_problems.sql"))?,
         );
         if problems.is_empty() {
-            problems.extend(self.list_xml_problems()?);
+            problems.extend(self.list_text_form_problems()?);
         }
         problems.extend(self.list_writer_problems()?);
         let available_names = self
@@ -84,19 +84,20 @@ impl Migration {
     }
 
     /// The source's role must be a superuser. The cut-over also compares the tables that this omits.
-    fn list_xml_problems(&self) -> anyhow::Result<Vec<String>> {
+    fn list_text_form_problems(&self) -> anyhow::Result<Vec<String>> {
+        let checks = TextFormChecks::read(&self.source)?;
         let mut tables = self.source.list_tables()?;
-        tables.retain(|table| table.has_xml_column() && !table.has_planned_user_code);
+        tables.retain(|table| checks.contains_table(table) && !table.has_planned_user_code);
         let mut problems = Vec::new();
         for table in tables {
-            let has_changed_row: bool = self.source.query_value(&format!(
-                "EXISTS (SELECT FROM ONLY {} WHERE {} <> ROW({})::text)",
-                table.quote_name(),
-                table.build_row_text(),
-                table.quote_columns(true)
+            let failed_check: Option<usize> = self.source.query_value(&format!(
+                "SELECT {} FROM ONLY {}",
+                checks.build_aggregate(&table),
+                table.quote_name()
             ))?;
-            if has_changed_row {
-                problems.push(format!("in table {}, {XML_HINT}", table.display_name));
+            if let Some(index) = failed_check {
+                let description = checks.describe_failure(&table, index);
+                problems.push(format!("in table {}, {description}", table.display_name));
             }
         }
         Ok(problems)

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::server::{Server, quote_literal};
-use crate::tables::{Table, XML_HINT, quote_qualified_name};
+use crate::tables::{Table, quote_qualified_name};
+use crate::text_forms::TextFormChecks;
 use crate::{Migration, WriteBarrier};
 
 /// A dump fills the holes of a sparse object with zeros, so they count only for its length.
@@ -25,6 +26,9 @@ const SELECT_LARGE_OBJECT_CHECKSUM: &str = r"
 pub(crate) struct Checksum {
     row_count: u64,
     hash: String,
+    /// The index of one of the table's [`TextFormChecks`]. Only the source runs them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    failed_check: Option<usize>,
 }
 
 #[derive(Deserialize, PartialEq, Serialize)]
@@ -49,11 +53,12 @@ impl Server {
     }
 }
 
-fn build_checksum_script(table: &Table) -> String {
+fn build_checksum_script(table: &Table, checks: Option<&TextFormChecks>) -> String {
     format!(
-        "SET TimeZone = UTC; SELECT json_build_object('row_count', count(*),
-            'hash', coalesce(sum(hashtextextended({} COLLATE \"C\", 0)), 0)::text) FROM ONLY {}",
-        table.build_row_text(),
+        "SET TimeZone = UTC; SELECT json_build_object('row_count', count(*), 'failed_check', {},
+            'hash', coalesce(sum(hashtextextended(ROW({})::text COLLATE \"C\", 0)), 0)::text) FROM ONLY {}",
+        checks.map_or("NULL".to_owned(), |checks| checks.build_aggregate(table)),
+        table.quote_columns(true),
         table.quote_name()
     )
 }
@@ -61,12 +66,13 @@ fn build_checksum_script(table: &Table) -> String {
 /// Returns one checksum for each of `tables`. `run_script` is called by `job_count` threads at once.
 fn compute_checksums(
     tables: &[Table],
+    checks: Option<&TextFormChecks>,
     job_count: usize,
     run_script: impl Fn(&Table, &str) -> anyhow::Result<String> + Sync,
 ) -> anyhow::Result<Vec<Checksum>> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(job_count.max(1));
     let compute_checksum = |(index, table)| {
-        let output = run_script(table, &build_checksum_script(table))?;
+        let output = run_script(table, &build_checksum_script(table, checks))?;
         anyhow::Ok((index, serde_json::from_str(&output)?))
     };
     // The bridge starts the tables in their order, and so the largest first.
@@ -143,13 +149,14 @@ impl Migration {
         &self,
         barrier: &WriteBarrier,
         tables: &[Table],
+        checks: &TextFormChecks,
         job_count: usize,
     ) -> anyhow::Result<Vec<Checksum>> {
-        compute_checksums(tables, job_count, |table, script| {
-            match table.has_planned_user_code {
-                true => barrier.query_without_expressions(table.oid, script),
-                false => self.source.run_script(script),
-            }
+        compute_checksums(tables, Some(checks), job_count, |table, script| match table
+            .has_planned_user_code
+        {
+            true => barrier.query_without_expressions(table.oid, script),
+            false => self.source.run_script(script),
         })
     }
 
@@ -160,14 +167,15 @@ impl Migration {
         tables: &[Table],
         job_count: usize,
     ) -> anyhow::Result<Vec<Checksum>> {
+        let checks = TextFormChecks::read(&self.source)?;
         let (expected, actual) = std::thread::scope(|scope| {
             let thread = scope.spawn(|| {
-                compute_checksums(tables, job_count, |_, script| {
+                compute_checksums(tables, None, job_count, |_, script| {
                     self.target.run_script(script)
                 })
             });
             (
-                self.compute_source_table_checksums(barrier, tables, job_count),
+                self.compute_source_table_checksums(barrier, tables, &checks, job_count),
                 thread.join().expect("no query panics"),
             )
         });
@@ -175,16 +183,19 @@ impl Migration {
         for ((table, expected), actual) in
             tables.iter().zip(&expected_checksums).zip(actual_checksums)
         {
+            if let Some(index) = expected.failed_check {
+                bail!(
+                    "the rows of table {} differ: {}",
+                    table.display_name,
+                    checks.describe_failure(table, index)
+                );
+            }
             ensure!(
                 *expected == actual,
-                "the rows of table {} differ: the source has {}, and the cluster has {} with another checksum{}",
+                "the rows of table {} differ: the source has {}, and the cluster has {} with another checksum",
                 table.display_name,
                 expected.row_count,
-                actual.row_count,
-                match table.has_xml_column() {
-                    true => format!("; {XML_HINT}"),
-                    false => String::new(),
-                }
+                actual.row_count
             );
         }
         Ok(expected_checksums)
@@ -216,7 +227,8 @@ impl Migration {
         tables: &[Table],
         job_count: usize,
     ) -> anyhow::Result<SourceChecksums> {
-        let checksums = self.compute_source_table_checksums(barrier, tables, job_count)?;
+        let checks = TextFormChecks::read(&self.source)?;
+        let checksums = self.compute_source_table_checksums(barrier, tables, &checks, job_count)?;
         let large_objects = self.source.query_value(SELECT_LARGE_OBJECT_CHECKSUM)?;
         Ok(SourceChecksums::new(tables, checksums, large_objects))
     }

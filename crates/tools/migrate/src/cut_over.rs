@@ -12,6 +12,7 @@ use crate::definitions::hash_schema;
 use crate::freeze::{SourceLock, build_read_only_statement};
 use crate::subscription::{Completion, Record, Subscription};
 use crate::tables::Table;
+use crate::text_forms::TextFormChecks;
 use crate::write_barrier::{WriteBarrier, check_no_clients};
 use crate::{FINISHED_SUFFIX, Migration, Phase};
 
@@ -21,7 +22,7 @@ const LOCK_TIMEOUT_OPTION: &str = "--lock_timeout=60s";
 const SELECT_START_TIME: &str = "SELECT extract(epoch FROM backend_start)::text FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
 
 pub struct CutOverOptions<'a> {
-    /// The number of tables that are compared at once. 0 compares a replicated table only if it is new or rewritten, or has `xml` values.
+    /// The number of tables that are compared at once. 0 compares a replicated table only if it is new or rewritten, or can have values with an inexact text form.
     pub comparison_job_count: usize,
     pub ignores_schema_changes: bool,
     /// It receives the large objects.
@@ -199,15 +200,14 @@ impl<'a> CutOver<'a> {
 
         (self.report_step)("Comparing the tables");
         let checksums = migration.compare_data(&barrier, &tables, job_count)?;
-        if let Some(file_nodes) = subscription
-            .record
-            .file_nodes
-            .as_ref()
-            .filter(|_| job_count == 0)
-        {
+        if job_count == 0 {
+            let checks = TextFormChecks::read(&migration.source)?;
+            let file_nodes = subscription.record.file_nodes.as_ref();
             let mut tables = migration.list_logged_tables()?;
             tables.retain(|table| {
-                table.has_xml_column() || file_nodes.get(&table.oid) != Some(&table.file_node)
+                checks.contains_table(table)
+                    || file_nodes
+                        .is_some_and(|nodes| nodes.get(&table.oid) != Some(&table.file_node))
             });
             migration.compare_tables(&barrier, &tables, 1)?;
         }

@@ -20,6 +20,7 @@ mod start;
 mod status;
 mod subscription;
 mod tables;
+mod text_forms;
 mod waits;
 mod write_barrier;
 

@@ -1,7 +1,5 @@
 //! The tables of one server.
 
-use std::collections::BTreeMap;
-
 use serde::Deserialize;
 
 use crate::server::{Server, quote_identifier};
@@ -14,9 +12,6 @@ const SELECT_TABLES: &str = "
         coalesce(pg_relation_size(pg_class.oid), 0) / current_setting('block_size')::int AS block_count,
         ARRAY(SELECT json_build_array(attname, attgenerated <> '') FROM pg_attribute
             WHERE attrelid = pg_class.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS columns,
-        (SELECT coalesce(json_object_agg(attname, CASE typcategory WHEN 'A' THEN 'text[]' ELSE 'text' END), '{}')
-            FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid WHERE attrelid = pg_class.oid AND attgenerated = ''
-                AND (typoutput = 'xml_out'::regproc OR 'xml[]'::regtype IN (atttypid, typbasetype))) AS xml_casts,
         pg_class.oid IN (
             SELECT table_oid FROM (
                 SELECT 'pg_class'::regclass, indexrelid, indrelid FROM pg_index
@@ -27,9 +22,6 @@ const SELECT_TABLES: &str = "
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
     WHERE relkind = 'r' AND (pg_relation_is_publishable(pg_class.oid) OR relpersistence = 'u')
     ORDER BY byte_count DESC";
-
-/// Replication sends the output of `xml_out`.
-pub(crate) const XML_HINT: &str = "an xml value loses its declaration and a leading newline in the copy; change the column to text, or assign it ltrim(format('%s', column), chr(10))::xml where it is not null";
 
 #[derive(Deserialize)]
 pub(crate) struct Table {
@@ -44,8 +36,6 @@ pub(crate) struct Table {
     pub(crate) block_count: u64,
     /// The name of each, and whether it is generated.
     columns: Vec<(String, bool)>,
-    /// For each copied column of `xml` values, the type that shows them as they are stored.
-    xml_casts: BTreeMap<String, String>,
     /// Planning a query of the table can call a function in its indexes or statistics, as the
     /// superuser on the source.
     pub(crate) has_planned_user_code: bool,
@@ -68,19 +58,6 @@ impl Table {
         let columns = self.columns.iter();
         let columns = columns.filter(|(_, is_generated)| includes_generated || !is_generated);
         Vec::from_iter(columns.map(|(name, _)| quote_identifier(name))).join(", ")
-    }
-
-    pub(crate) fn has_xml_column(&self) -> bool {
-        !self.xml_casts.is_empty()
-    }
-
-    /// Returns an expression for the text of a whole row, with its `xml` values as they are stored.
-    pub(crate) fn build_row_text(&self) -> String {
-        let values = (self.columns.iter()).map(|(name, _)| match self.xml_casts.get(name) {
-            Some(type_name) => format!("{}::{type_name}", quote_identifier(name)),
-            None => quote_identifier(name),
-        });
-        format!("ROW({})::text", Vec::from_iter(values).join(", "))
     }
 
     /// `direction` is `TO STDOUT` or `FROM STDIN`.

@@ -1,0 +1,36 @@
+-- Each copied column whose type contains a type with an inexact text form, and the condition that is
+-- true for a row in which the copy would change such a value.
+WITH RECURSIVE components (type_oid, component_oid, expression) AS (
+    SELECT oid, typbasetype, format('value::%s', format_type(typbasetype, -1)) FROM pg_type WHERE typtype = 'd'
+    UNION ALL
+    SELECT typarray, oid, 'unnest(value)' FROM pg_type WHERE typarray <> 0
+    UNION ALL
+    SELECT reltype, atttypid, format('(value).%I', attname)
+    FROM pg_class JOIN pg_attribute ON attrelid = pg_class.oid WHERE reltype <> 0 AND attnum > 0 AND NOT attisdropped
+    UNION ALL
+    SELECT rngtypid, rngsubtype, unnest(ARRAY['lower(value)', 'upper(value)']) FROM pg_range
+    UNION ALL
+    SELECT rngmultitypid, rngtypid, 'unnest(value)' FROM pg_range
+), base_types (type_oid, condition) AS (
+    SELECT oid, format(CASE
+        WHEN oid = 'xml'::regtype THEN 'value::text <> format(''%%s'', value)'
+        -- Arrays are compared by the default operator class, whatever its schema is.
+        WHEN oid IN (SELECT opcintype FROM pg_opclass JOIN pg_am ON pg_am.oid = opcmethod
+                WHERE opcdefault AND amname IN ('btree', 'hash')) AND typarray <> 0
+            THEN 'ARRAY[value] <> ARRAY[format(''%%s'', value)::%s]'
+        ELSE 'record_image_ne(ROW(value), ROW(format(''%%s'', value)::%s))' END, format_type(oid, -1))
+    FROM pg_type WHERE oid IN ('xml'::regtype, 'tsquery'::regtype) OR oid >= 16384 AND typtype = 'b'
+        -- The text of an extension's type counts as inexact unless its output function is listed.
+        AND typoutput::oid NOT IN (SELECT oid FROM pg_proc WHERE prosrc IN ('array_out', 'textout', 'hstore_out',
+            'cube_out', 'ltree_out', 'lquery_out', 'ltxtq_out', 'bqarr_out', 'vector_out', 'halfvec_out', 'sparsevec_out'))
+), paths (type_oid, base_oid, expressions) AS (
+    SELECT type_oid, type_oid, '{}'::text[] COLLATE "C" FROM base_types
+    UNION ALL
+    SELECT components.type_oid, base_oid, expression || expressions
+    FROM paths JOIN components ON component_oid = paths.type_oid
+)
+SELECT attrelid::int8 AS table_oid, quote_ident(attname) AS name, format_type(atttypid, atttypmod) AS type_name,
+    format_type(base_oid, -1) AS base_type_name, expressions, condition
+FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid JOIN paths ON type_oid = atttypid
+JOIN base_types ON base_types.type_oid = base_oid
+WHERE relkind = 'r' AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attrelid, attnum, expressions
