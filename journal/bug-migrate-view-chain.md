@@ -7,7 +7,7 @@
 **Cause.** No catalog has these dependencies. The order came from failed refreshes, and a handler hides the failure. One more pass corrected only one level.
 
 **Fix.** Once all views have rows, each one that can call a function is refreshed again, and the command asks the server which views that transaction has read. A view is repeated whenever one of those
-is refreshed after it. That includes calls in row policies, and built-in functions that run a query. The answer combines the transaction's locks with its scan counters, because a handler's rollback releases locks.
+is refreshed after it. That includes calls in row policies, and built-in functions that run a query. The answer comes from the transaction's scan and block counters, which outlast a handler's rollback.
 
 The first fix refreshed these views in passes until their checksums stopped changing, with one pass allowed for each changed view. An independent tester (a model) showed that N views with
 `gen_random_uuid()` then took N passes: 95 s instead of 12 for 60 views. Detecting only the read of an empty view would miss a function that tests `pg_matviews.ispopulated`.
@@ -16,6 +16,15 @@ The first fix refreshed these views in passes until their checksums stopped chan
 
 **Test.** `test_chain_of_views_that_catch_errors_has_no_result_of_a_handler` and `test_volatile_views_that_read_no_other_are_refreshed_twice` in `tests/test_migrate_schemas.py`.
 
-**Open.** An independent tester (a model) of that fix showed that locks overstate the reads. The parser locks every view of a statement, also in a branch of `CASE` that never runs, so views that share
-a lookup function form a cycle: 22 views took 506 refreshes instead of 44. With an error handler and a volatile input, the last pass can leave a reader stale, as it could before.
-Using only the scan counters is untried, and would miss a columnar scan. `test_view_is_refreshed_after_its_input_if_their_function_names_both` is an expected failure.
+## False cycles
+
+An independent tester (a model) of that fix showed that it counted a lock as a read. The parser locks every view of a statement, also in a branch of `CASE` that never runs, so views that share
+a lookup function formed a cycle: 22 views took 506 refreshes instead of 44. With an error handler and a volatile input, the last pass left a reader stale.
+
+The locks were meant for columnar scans, but those have a scan counter too. Scans by TID and with `TABLESAMPLE` have none, so the block counter is read as well. In an empty view they leave only a lock,
+which therefore still counts there. A refresh that leaves a view empty repeats no other view, so empty views form no cycle.
+
+A view that failed for a handler's result, as by dividing by it, made the cut-over fail. A failed refresh is now repeated for as long as others succeed, in the second phase too.
+So a view that always fails is reported later: after the other views that call a function are stable.
+
+**Test.** `test_view_is_refreshed_after_its_input_if_their_function_names_both`, `test_view_is_refreshed_after_its_input_whatever_the_scan_is` and `test_view_that_fails_for_the_result_of_a_handler_is_refreshed_again`.

@@ -151,7 +151,6 @@ def test_chain_of_views_that_catch_errors_has_no_result_of_a_handler(cluster, st
     assert run_sql(migration.target, query) == [(7, 7, 7, 7, True)]
 
 
-@pytest.mark.xfail(reason="a lock counts as a read, so the views form a cycle", strict=False)
 def test_view_is_refreshed_after_its_input_if_their_function_names_both(cluster, stock_dsn):
     schema = """
         CREATE FUNCTION get_key(name text) RETURNS uuid LANGUAGE plpgsql AS $$BEGIN
@@ -165,6 +164,56 @@ def test_view_is_refreshed_after_its_input_if_their_function_names_both(cluster,
     migration.run_command("start")
     migration.run_command("cut-over")
     assert run_sql(migration.target, "SELECT count(*) FROM report JOIN batch USING (key)") == [(1,)]
+
+
+def test_view_is_refreshed_after_its_input_whatever_the_scan_is(cluster, stock_dsn):
+    """An input has the handler's result at its first refresh, and `late` is then empty."""
+    schema = """
+        CREATE FUNCTION run_query(query text, mode text = 'off') RETURNS int LANGUAGE plpgsql AS $$
+            DECLARE total int;
+            BEGIN PERFORM set_config('lakeshared.columnar', mode, true);
+                EXECUTE query INTO total; RETURN total;
+            EXCEPTION WHEN OTHERS THEN RETURN -1; END$$;
+        CREATE MATERIALIZED VIEW columnar
+            AS SELECT run_query('SELECT sum(total) FROM public.input', 'prefer');
+        CREATE MATERIALIZED VIEW tid
+            AS SELECT run_query($$SELECT total FROM public.input WHERE ctid = '(0,1)'$$);
+        CREATE MATERIALIZED VIEW sample
+            AS SELECT run_query('SELECT total FROM public.late TABLESAMPLE SYSTEM (100)');
+        CREATE MATERIALIZED VIEW input AS SELECT run_query('TABLE public.base') AS total;
+        CREATE MATERIALIZED VIEW late AS SELECT 7 AS total WHERE run_query('TABLE public.base') = 7;
+        CREATE MATERIALIZED VIEW base AS SELECT 7"""
+    migration = Migration(cluster, stock_dsn, "scan_kinds", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    assert run_sql(migration.target, "SELECT * FROM columnar, tid, sample") == [(7, 7, 7)]
+
+
+def test_view_that_fails_for_the_result_of_a_handler_is_refreshed_again(cluster, stock_dsn):
+    """`share` fails before `total` has its final row, and `rate` before `offset_total` has."""
+    schema = """
+        CREATE FUNCTION read_total(name text) RETURNS int LANGUAGE plpgsql AS $$
+            DECLARE total int;
+            BEGIN EXECUTE 'TABLE public.' || name INTO total; RETURN total;
+            EXCEPTION WHEN OTHERS THEN RETURN 0; END$$;
+        CREATE MATERIALIZED VIEW report AS SELECT read_total('share');
+        CREATE MATERIALIZED VIEW rate AS SELECT 80 / (read_total('offset_total') - 1) WITH NO DATA;
+        CREATE MATERIALIZED VIEW offset_total AS SELECT read_total('total') + 1;
+        CREATE MATERIALIZED VIEW total AS SELECT read_total('base') AS total;
+        CREATE MATERIALIZED VIEW base AS SELECT 4;
+        REFRESH MATERIALIZED VIEW total; REFRESH MATERIALIZED VIEW offset_total;
+        CREATE MATERIALIZED VIEW share AS SELECT 100 / total FROM total;
+        REFRESH MATERIALIZED VIEW rate; REFRESH MATERIALIZED VIEW report;
+        CREATE TABLE divisors (divisor int PRIMARY KEY); INSERT INTO divisors VALUES (1);
+        CREATE MATERIALIZED VIEW quotients AS SELECT read_total('base') / divisor FROM divisors;
+        UPDATE divisors SET divisor = 0"""
+    migration = Migration(cluster, stock_dsn, "fallback_errors", schema)
+    migration.run_command("start")
+    with pytest.raises(RuntimeError, match="division by zero"):
+        migration.run_command("cut-over")
+    run_sql(migration.source, "UPDATE divisors SET divisor = 1")
+    migration.run_command("cut-over")
+    assert run_sql(migration.target, "SELECT * FROM report, rate, quotients") == [(25, 20, 4)]
 
 
 def test_volatile_views_that_read_no_other_are_refreshed_twice(cluster, stock_dsn):

@@ -1,22 +1,34 @@
 //! Refreshes the cluster's materialized views. PostgreSQL runs each view's query as its owner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 
 use crate::attempt::Attempt;
-use crate::server::Server;
+use crate::server::{Server, quote_literal};
 
 /// The cluster's queries evaluate these expressions with its defaults, not with the refresh's settings.
 const REBUILD_EXPRESSION_INDEXES: &str = "
     SELECT format('REINDEX INDEX %s', indexrelid::regclass) FROM pg_index JOIN pg_class ON oid = indrelid
     WHERE relkind = 'm' AND (indexprs IS NOT NULL OR indpred IS NOT NULL) \\gexec";
-/// An error handler releases the locks of its block, but keeps the scan counters. Columnar scans have none.
+/// A lock proves no read, because the parser also locks the views of a branch that never runs. The
+/// counters outlast an error handler's rollback. A scan by TID or with a sample counts only its blocks,
+/// so the lock is its only trace in an empty view.
 const SELECT_READ_VIEWS: &str = "
-    SELECT to_json(ARRAY(SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND (
-        oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
-        OR pg_stat_get_xact_numscans(oid) > 0
-        OR oid IN (SELECT indrelid FROM pg_index WHERE pg_stat_get_xact_numscans(indexrelid) > 0))))";
+    ARRAY(SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND (
+        pg_stat_get_xact_numscans(oid) > 0 OR pg_stat_get_xact_blocks_fetched(oid) > 0
+        OR oid IN (SELECT indrelid FROM pg_index WHERE pg_stat_get_xact_numscans(indexrelid) > 0)
+        OR CASE WHEN oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
+            THEN pg_relation_size(oid) = 0 END))";
+
+/// The result of a refresh that has committed.
+#[derive(Deserialize)]
+struct Refresh {
+    /// Of the views that it has read.
+    input_names: Vec<String>,
+    /// The view had no rows before it, and has none now.
+    has_stayed_empty: bool,
+}
 
 #[derive(Deserialize)]
 struct View {
@@ -30,10 +42,10 @@ struct View {
 }
 
 impl View {
-    fn build_refresh_script(&self, stops_on_error: bool) -> String {
+    fn build_refresh_statement(&self, stops_on_error: bool) -> String {
         format!(
-            "{}\n\\set ON_ERROR_STOP {stops_on_error}\nREFRESH MATERIALIZED VIEW {};\n\\set ON_ERROR_STOP true\n",
-            self.setting_statements, self.name
+            "\n\\set ON_ERROR_STOP {stops_on_error}\nREFRESH MATERIALIZED VIEW {};\n\\set ON_ERROR_STOP true\n",
+            self.name
         )
     }
 
@@ -41,33 +53,67 @@ impl View {
         self.custom_setting_statements == other.custom_setting_statements
     }
 
-    /// Returns the names of the other views that the refresh has read. It has its own session, because
+    /// Returns `None` if the refresh fails and `stops_on_error` is false. It has its own session, because
     /// the scan counters include earlier transactions. Those of parallel workers are separate.
-    fn refresh_and_list_inputs(&self, target: &Server) -> anyhow::Result<Vec<String>> {
+    fn refresh_and_list_inputs(
+        &self,
+        target: &Server,
+        stops_on_error: bool,
+    ) -> anyhow::Result<Option<Refresh>> {
+        let size = format!("pg_relation_size({})", quote_literal(&self.name));
         let output = target.run_script(&format!(
             "{}{}
             SET track_counts = on; SET max_parallel_workers_per_gather = 0;
-            BEGIN; REFRESH MATERIALIZED VIEW {};
-            SET quote_all_identifiers = on; {SELECT_READ_VIEWS}; COMMIT",
-            self.custom_setting_statements, self.setting_statements, self.name
+            SELECT {size} AS previous_size \\gset
+            BEGIN; {}\\if :ERROR
+                ROLLBACK; SELECT 'null';
+            \\else
+                SET quote_all_identifiers = on;
+                SELECT json_build_object('input_names', {SELECT_READ_VIEWS},
+                    'has_stayed_empty', :previous_size = 0 AND {size} = 0);
+                COMMIT;
+            \\endif",
+            self.custom_setting_statements,
+            self.setting_statements,
+            self.build_refresh_statement(stops_on_error)
         ))?;
-        let mut names: Vec<String> = serde_json::from_str(&output)?;
-        names.retain(|name| *name != self.name);
-        Ok(names)
+        Ok(serde_json::from_str(&output)?)
     }
 }
 
-/// Refreshes each of `views`, and repeats that if a view that it has read is refreshed later.
-/// Each pass completes one more level of a chain, so only a cycle reaches the limit.
-fn refresh_until_stable(target: &Server, views: &[&View]) -> anyhow::Result<()> {
+/// Refreshes each of `views`, and repeats that if it has failed, or if a view that it has read is refreshed
+/// later. Each pass completes one more level of a chain, so only a cycle reaches the limit.
+fn refresh_until_stable(
+    target: &Server,
+    views: &[&View],
+    mut unpopulated_names: BTreeSet<&str>,
+) -> anyhow::Result<()> {
     // It has the views that are up to date.
     let mut inputs_by_name: BTreeMap<&str, Vec<String>> = BTreeMap::new();
-    for _ in 0..views.len() {
+    let mut remaining_pass_count = views.len();
+    let mut has_progress = true;
+    while remaining_pass_count > 0 {
+        remaining_pass_count -= 1;
+        let stops_on_error = !has_progress || remaining_pass_count == 0;
+        let unpopulated_count = unpopulated_names.len();
+        has_progress = false;
         for view in views {
-            if !inputs_by_name.contains_key(&*view.name) {
-                inputs_by_name.retain(|_, inputs| !inputs.contains(&view.name));
-                inputs_by_name.insert(&view.name, view.refresh_and_list_inputs(target)?);
+            if inputs_by_name.contains_key(&*view.name) {
+                continue;
             }
+            if let Some(refresh) = view.refresh_and_list_inputs(target, stops_on_error)? {
+                if !refresh.has_stayed_empty {
+                    inputs_by_name.retain(|_, inputs| !inputs.contains(&view.name));
+                }
+                inputs_by_name.insert(&view.name, refresh.input_names);
+                unpopulated_names.remove(&*view.name);
+                has_progress = true;
+            }
+        }
+        // No counter shows the failed read of a view that was not populated.
+        if unpopulated_names.len() < unpopulated_count {
+            inputs_by_name.clear();
+            remaining_pass_count = views.len();
         }
     }
     Ok(())
@@ -76,7 +122,8 @@ fn refresh_until_stable(target: &Server, views: &[&View]) -> anyhow::Result<()> 
 impl Attempt {
     /// A view can read another one through a function, which no catalog records. So all are emptied
     /// first, and one that fails is repeated for as long as others succeed. A function can catch that
-    /// failure, so its view is refreshed again if another one was populated after it.
+    /// failure, so its view is refreshed again if another one was populated after it. Until then, the
+    /// handler's result can make a further view fail.
     pub(crate) fn refresh_materialized_views(&self) -> anyhow::Result<()> {
         const QUOTING_OPTION: &str = "--quote_all_identifiers=on";
         let source = self.migration.source.with_default_formats();
@@ -96,11 +143,10 @@ impl Attempt {
         while !views.is_empty() {
             for group in views.chunk_by(View::can_share_session) {
                 let mut script = group[0].custom_setting_statements.clone();
-                script.extend(
-                    group
-                        .iter()
-                        .map(|view| view.build_refresh_script(stops_on_error)),
-                );
+                for view in group {
+                    script += &view.setting_statements;
+                    script += &view.build_refresh_statement(stops_on_error);
+                }
                 target.run_script(&script)?;
             }
             let populated_names = (target.with_options(QUOTING_OPTION)).query_strings(
@@ -114,11 +160,18 @@ impl Attempt {
                 "another session has emptied a materialized view"
             );
             stops_on_error = views.len() == previous_count;
+            if stops_on_error && views.iter().all(|view| view.calls_user_function) {
+                break;
+            }
         }
         let first_stale_index = (refreshed_views.iter()).position(|view| view.calls_user_function);
-        if first_stale_index.is_some_and(|index| index + 1 < refreshed_views.len()) {
-            let views = (refreshed_views.iter()).filter(|view| view.calls_user_function);
-            refresh_until_stable(&target, &Vec::from_iter(views))?;
+        if !views.is_empty()
+            || first_stale_index.is_some_and(|index| index + 1 < refreshed_views.len())
+        {
+            let unpopulated_names = views.iter().map(|view| &*view.name).collect();
+            let views =
+                (refreshed_views.iter().chain(&views)).filter(|view| view.calls_user_function);
+            refresh_until_stable(&target, &Vec::from_iter(views), unpopulated_names)?;
         }
         target.run_script(REBUILD_EXPRESSION_INDEXES).map(drop)
     }
