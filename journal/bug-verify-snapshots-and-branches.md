@@ -10,6 +10,9 @@ the files of a released hold, but those of an old snapshot are far below the pin
 **Fix.** It reads each listed snapshot's manifests and files, and checks each branch like a cluster. It also accepts a bucket of backups. A problem counts only if its snapshot,
 hold or branch still exists after the check.
 
+A model's reading of the code then suggested that a lost list of snapshots passes, also in a destination of backups, and a test confirmed it: a missing record read as an empty list.
+The record is created before the first hold, so a hold without it is now a problem. So is a destination without a complete backup, including one whose first backup still runs.
+
 **Cost.** It also downloads the files that only snapshots and branches have, each once.
 
 **Test.** `tests/test_verify_copies.py`.

@@ -124,3 +124,21 @@ def test_damage_of_a_backup_is_found(cluster):
     assert "No problem found" in run_verify(backup_path)
     flip_bit(min(list_paths(cluster.bucket_directory, "copy/shards/*/pages/*")))
     assert "the checksum is" in run_verify(backup_path)
+
+
+def test_lost_list_of_snapshots_is_found(cluster):
+    cluster.run_admin_command("snapshot", "create", "listed")
+    backup_path = write_backup_config(cluster, "unlisted")
+    cluster.run_admin_command("backup", f"--to={backup_path}")
+    destination = cluster.bucket_directory / "unlisted"
+    for config_path, directory in [
+        (cluster.config_path, cluster.bucket_directory),
+        (backup_path, destination),
+    ]:
+        with damage_file(directory / "snapshots", lambda path: path.unlink()):
+            assert "snapshots: the object is missing" in run_verify(config_path)
+        assert "No problem found" in run_verify(config_path)
+    for path in [destination / "snapshots", *list_paths(destination, "holds/*/*")]:
+        path.unlink()
+    assert "no complete backup" in run_verify(backup_path)
+    cluster.run_admin_command("snapshot", "delete", "listed")

@@ -12,7 +12,7 @@ use lakeshared_config::BRANCH_NAME_PREFIX;
 use lakeshared_types::{Lsn, ShardId, ShardLayout, ShardMap};
 use serde::{Deserialize, Serialize};
 
-use crate::holds::{Hold, get_hold_name};
+use crate::holds::{HOLD_DIRECTORY, Hold, get_hold_name};
 use crate::threads::{READ_THREAD_COUNT, map_concurrently};
 use crate::{LakeError, Manifest, ManifestRoot, release_holds};
 
@@ -187,6 +187,17 @@ pub fn read_snapshots(bucket: &Bucket) -> Result<BTreeMap<String, Snapshot>, Lak
     Ok(record
         .map(|record| record.value.snapshots)
         .unwrap_or_default())
+}
+
+/// Returns whether the list of snapshots is missing although one of them has a hold. The record is
+/// created before the first hold, and only the deletion of the whole cluster removes it.
+pub fn is_snapshot_record_lost(bucket: &Bucket) -> Result<bool, LakeError> {
+    let holds = bucket.list_objects(HOLD_DIRECTORY)?;
+    let id_prefix = format!("/{HOLD_ID_PREFIX}");
+    Ok(holds.iter().any(|hold| hold.name.contains(&id_prefix))
+        && bucket
+            .read_record::<SnapshotCatalog>(RECORD_NAME)?
+            .is_none())
 }
 
 /// Makes each later creation of a snapshot or a branch fail. Returns false instead if a branch exists.

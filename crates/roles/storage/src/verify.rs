@@ -12,7 +12,8 @@ use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{
     FileRef, HistoryPin, ImageEntry, ImageKind, LakeError, LogFile, LogFileEntry, Manifest,
-    Snapshot, decode_page_image, map_concurrently, read_manifest, read_snapshots,
+    Snapshot, decode_page_image, is_snapshot_record_lost, map_concurrently, read_manifest,
+    read_snapshots,
 };
 use lakeshared_parquet_image::{ImageReader, ImageSummary, SummarizedImage};
 use lakeshared_pgformat::BlockChange;
@@ -79,7 +80,7 @@ pub fn verify_objects(
     if !has_only_snapshots {
         verifier.check_shards(&mut report)?;
     }
-    let snapshots = report.record_result(read_snapshots(bucket).map_err(Into::into))?;
+    let snapshots = report.record_result(read_expected_snapshots(bucket, has_only_snapshots))?;
     for (name, snapshot) in snapshots.unwrap_or_default() {
         if snapshot.is_readable(SystemTime::now()) {
             verifier.check_snapshot(&name, &snapshot, &mut report)?;
@@ -87,6 +88,24 @@ pub fn verify_objects(
     }
     verifier.pin.check_continuity()?;
     Ok(report)
+}
+
+/// Fails if the list is lost, or if nothing can be restored from a bucket of backups.
+fn read_expected_snapshots(
+    bucket: &Bucket,
+    has_only_snapshots: bool,
+) -> anyhow::Result<BTreeMap<String, Snapshot>> {
+    ensure!(
+        !is_snapshot_record_lost(bucket)?,
+        "snapshots: the object is missing, although snapshots have holds"
+    );
+    let snapshots = read_snapshots(bucket)?;
+    let is_readable = |snapshot: &Snapshot| snapshot.is_readable(SystemTime::now());
+    ensure!(
+        !has_only_snapshots || snapshots.values().any(is_readable),
+        "snapshots: the destination has no complete backup"
+    );
+    Ok(snapshots)
 }
 
 impl Verifier<'_> {
