@@ -18,6 +18,8 @@ from harness.writer import wait_for_wait_event
 MAX_CONNECTIONS = 30
 SYS_PIDFD_GETFD = 438
 SO_ATTACH_FILTER = 26
+# Linux 6.15 has added it, with the socket option.
+HAS_PROBE_LIMIT = Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists()
 # A socket filter with one instruction, which returns a length of zero.
 DROP_PROGRAM = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
 
@@ -49,9 +51,9 @@ def get_pid(session):
     return session.execute("SELECT pg_backend_pid()").fetchone()[0]
 
 
-def drop_incoming_packets(pid, proxy_port):
-    """Applies to the socket of the process `pid` on the proxy's connection from `proxy_port`."""
-    libc, match_count = ctypes.CDLL(None), 0
+def duplicate_socket(pid, proxy_port):
+    """Returns the socket of the process `pid` on the proxy's connection from `proxy_port`."""
+    libc, streams = ctypes.CDLL(None), []
     with closing(os.fdopen(os.pidfd_open(pid))) as process:
         for path in Path(f"/proc/{pid}/fd").iterdir():
             with suppress(OSError):
@@ -62,13 +64,23 @@ def drop_incoming_packets(pid, proxy_port):
                     continue
                 with socket.socket(fileno=descriptor) as stream:
                     if ("127.0.0.1", proxy_port) in (stream.getsockname(), stream.getpeername()):
-                        program = struct.pack("HP", 1, ctypes.addressof(DROP_PROGRAM))
-                        stream.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
-                        match_count += 1
-    assert match_count == 1
+                        streams.append(socket.socket(fileno=os.dup(descriptor)))
+    [stream] = streams
+    return stream
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="it filters the sockets of other processes")
+def drop_incoming_packets(pid, proxy_port):
+    with duplicate_socket(pid, proxy_port) as stream:
+        program = struct.pack("HP", 1, ctypes.addressof(DROP_PROGRAM))
+        stream.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+
+
+def read_backoff_count(pid, proxy_port):
+    """Returns `tcpi_backoff`, which counts the probes of a full window."""
+    with duplicate_socket(pid, proxy_port) as stream:
+        return stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[4]
+
+
 def test_each_side_ends_a_connection_whose_peer_does_not_answer(cluster, writer, connect):
     idle, replying, waiting, requesting, slow = sessions = [connect() for _ in range(5)]
     pids = [get_pid(session) for session in sessions]
@@ -90,6 +102,47 @@ def test_each_side_ends_a_connection_whose_peer_does_not_answer(cluster, writer,
         query = "SELECT FROM pg_stat_activity WHERE pid = ANY (%s)"
         wait_until(lambda: not writer.execute(query, [pids[:3]]).rowcount, "the backends end", 90)
         assert request.exception().sqlstate == "08007"
+    assert slow.pgconn.get_result().ntuples == 100
+
+
+@pytest.mark.xfail(not HAS_PROBE_LIMIT, reason="probes back off to 2 minutes", strict=False)
+def test_each_side_ends_a_connection_whose_peer_is_lost_with_a_full_window(
+    cluster, writer, connect
+):
+    """Without a limit, the second probe after the seventh takes another 77 s."""
+    replying, requesting, slow = sessions = [connect() for _ in range(3)]
+    pids = [get_pid(session) for session in sessions]
+    ports = dict(writer.execute("SELECT pid, client_port FROM pg_stat_activity"))
+    writer.execute("CREATE TABLE uploads (body text); SELECT pg_advisory_lock(3)")
+    writer.execute("ALTER TABLE uploads ADD CHECK (pg_advisory_lock(3) IS NULL)")
+    for session in [replying, slow]:
+        session.pgconn.send_query(b"SELECT repeat('x', 1000000) FROM generate_series(1, 100)")
+
+    def upload_rows():
+        with requesting.cursor().copy("COPY uploads FROM STDIN") as copy:
+            for _ in range(100):
+                copy.write("x" * 1_000_000 + "\n")
+
+    senders = [(pids[0], ports[pids[0]]), (cluster.get_node("proxy1").pid, ports[pids[1]])]
+    with ThreadPoolExecutor(1) as pool:
+        request = pool.submit(upload_rows)
+        try:
+            wait_until(
+                lambda: all(read_backoff_count(*sender) >= 7 for sender in senders),
+                "both windows have been probed seven times",
+                120,
+            )
+            for sender in senders:
+                drop_incoming_packets(*sender)
+            query = "SELECT FROM pg_stat_activity WHERE pid = %s"
+            wait_until(
+                lambda: request.done() and not writer.execute(query, [pids[0]]).rowcount,
+                "both connections end",
+                60,
+            )
+        finally:
+            writer.execute("SELECT pg_advisory_unlock(3)")
+        assert isinstance(request.exception(), psycopg.OperationalError)
     assert slow.pgconn.get_result().ntuples == 100
 
 

@@ -1,14 +1,21 @@
 //! Notices a failed host on a connection that has unacknowledged data, where keepalives do not apply.
 //! `TCP_USER_TIMEOUT` would also end a connection whose peer only does not read.
 
-use std::os::fd::RawFd;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::time::Duration;
+
+use nix::errno::Errno;
 
 pub const PEER_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// With the interval, it takes as long as the keepalives of an idle connection.
 const MAX_SILENCE_MILLIS: u32 = 23_000;
 /// `TCP_CLOSE`, the state after a reset or the last keepalive.
 const CLOSED_STATE: u8 = 7;
+/// A socket option of Linux 6.15, which the `libc` crate lacks.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// That of the keepalives. By default, the probes of a full window back off to 2 minutes.
+const MAX_PROBE_INTERVAL_MILLIS: libc::c_int = 5_000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum PeerState {
@@ -19,7 +26,27 @@ pub enum PeerState {
     Closed,
 }
 
-/// `socket` must be a TCP socket that has been passed to [`configure_socket`](crate::configure_socket).
+/// Like [`configure_socket`](crate::configure_socket), and limits the interval of probes if the kernel can.
+pub fn configure_watched_socket(socket: &impl AsFd) -> io::Result<()> {
+    crate::configure_socket(socket)?;
+    let interval = MAX_PROBE_INTERVAL_MILLIS;
+    // SAFETY: the pointer and the length are those of `interval`.
+    let status = unsafe {
+        libc::setsockopt(
+            socket.as_fd().as_raw_fd(),
+            libc::IPPROTO_TCP,
+            TCP_RTO_MAX_MS,
+            (&raw const interval).cast(),
+            size_of_val(&interval) as libc::socklen_t,
+        )
+    };
+    match Errno::result(status) {
+        Ok(_) | Err(Errno::ENOPROTOOPT) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// `socket` must be a TCP socket that has been passed to [`configure_watched_socket`].
 pub fn read_peer_state(socket: RawFd) -> PeerState {
     // SAFETY: zero is valid for each field, and the kernel writes at most `length` bytes.
     let info = unsafe {
@@ -38,7 +65,7 @@ pub fn read_peer_state(socket: RawFd) -> PeerState {
         }
         info
     };
-    // Probes of a full window become rare, so silence alone proves nothing.
+    // On an older kernel the probes of a full window become rare, so silence alone proves nothing.
     let is_unanswered = info.tcpi_retransmits.max(info.tcpi_probes) >= 2;
     let silence_millis = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
     match info.tcpi_state {

@@ -5,7 +5,7 @@ use std::os::fd::{BorrowedFd, RawFd};
 use std::ptr::null_mut;
 
 use lakeshared_net::{
-    ForwardedClient, PEER_CHECK_INTERVAL, PeerState, configure_socket, read_peer_state,
+    ForwardedClient, PEER_CHECK_INTERVAL, PeerState, configure_watched_socket, read_peer_state,
 };
 use nix::sys::signal::{SigSet, SigmaskHow, Signal, kill};
 use pgrx::pg_sys::{self, AsPgCStr};
@@ -53,7 +53,7 @@ unsafe extern "C-unwind" fn verify_client(
 /// A thread does it, because a backend that runs a statement or waits for a lock does not use its socket.
 fn watch_proxy(socket: RawFd) -> std::io::Result<()> {
     // SAFETY: a backend's socket stays open until the process exits.
-    configure_socket(&unsafe { BorrowedFd::borrow_raw(socket) })?;
+    configure_watched_socket(&unsafe { BorrowedFd::borrow_raw(socket) })?;
     let watch_socket = move || {
         while read_peer_state(socket) == PeerState::Reachable {
             std::thread::sleep(PEER_CHECK_INTERVAL);
