@@ -156,6 +156,7 @@ def test_script_that_does_not_commit_fails(cluster, start_cluster, tmp_path, end
     [
         "\\unset ON_ERROR_STOP\nSET log_min_messages = panic; UPDATE customers SET missing = 0",
         "\\set ON_ERROR_STOP off\n\\include missing.sql",
+        "\\set ON_ERROR_STOP off\nDO $$BEGIN RAISE NOTICE E'a\\nb'; RAISE 'missing'; END$$",
         "\\if :undefined\nUPDATE customers SET name = 'masked';\n\\endif",
     ],
 )
@@ -197,13 +198,14 @@ def test_script_drops_a_database(cluster, start_cluster, tmp_path):
     assert branch.query("SELECT FROM pg_database WHERE datname = 'guarded'") == []
 
 
-@pytest.mark.xfail(reason="psql prints `error: ` for an empty listing", strict=False)
-def test_script_with_an_empty_listing_succeeds(cluster, start_cluster, tmp_path):
-    (tmp_path / "list.sql").write_text("\\dt missing.*\n")
+def test_empty_listings_and_notices_do_not_fail_the_script(cluster, start_cluster, tmp_path):
+    (tmp_path / "list.sql").write_text(
+        r"""\dt missing.*
+        \drds missing
+        DO $$BEGIN RAISE NOTICE E'rejected:\nerror: one\n\nERROR:  two'
+            USING DETAIL = 'FATAL: three'; END$$;
+        CREATE TABLE listed ()"""
+    )
     options = [f"--branch={cluster.config_path}", f"--init-sql={tmp_path}/list.sql"]
-    startup_error = None
-    try:
-        start_cluster(*SMALL_OPTIONS, *options, "--branch-name=empty-listing")
-    except RuntimeError as error:
-        startup_error = str(error)
-    assert startup_error is None
+    branch = start_cluster(*SMALL_OPTIONS, *options, "--branch-name=empty-listing")
+    assert branch.query("TABLE listed") == []

@@ -202,10 +202,12 @@ fn run_initial_script(node: &NodeContext, script: &[u8]) -> anyhow::Result<()> {
     let mut command = build_psql_command(node, SCRIPT_SUFFIX)?;
     command
         .env("PGOPTIONS", SCRIPT_OPTIONS)
+        .env("PSQL_EXACT_SEVERITIES", "1")
         .env_remove("PG_COLOR")
         .stdout(Stdio::null());
     let output = run_psql(&mut command, script)?;
     // The script can change which errors affect the exit status, but `psql` prints all of them.
+    // Patch 0616 keeps notices and empty listings from resembling one.
     let messages = String::from_utf8_lossy(&output.stderr);
     if let Some(line) = messages.lines().find(|line| is_error_message(line)) {
         bail!("the script must commit its changes without any error: {line}");
