@@ -138,6 +138,12 @@ def test_lost_list_of_snapshots_is_found(cluster):
         with damage_file(directory / "snapshots", lambda path: path.unlink()):
             assert "snapshots: the object is missing" in run_verify(config_path)
         assert "No problem found" in run_verify(config_path)
+    with (
+        damage_file(destination / "snapshots", lambda path: path.unlink()),
+        pytest.raises(RuntimeError, match="snapshots: the object is missing"),
+    ):
+        cluster.run_admin_command("backup", f"--to={backup_path}")
+    assert "No problem found" in run_verify(backup_path)
     for path in [destination / "snapshots", *list_paths(destination, "holds/*/*")]:
         path.unlink()
     assert "no complete backup" in run_verify(backup_path)

@@ -17,7 +17,9 @@ use crate::holds::{HOLD_DIRECTORY, RELEASED_HOLD_LIFETIME};
 use crate::pins::read_min_pinned_lsns;
 use crate::snapshots::HOLD_ID_PREFIX;
 use crate::threads::{READ_THREAD_COUNT, map_concurrently};
-use crate::{FileRef, LakeError, Manifest, Snapshot, read_held_names, read_snapshots};
+use crate::{
+    FileRef, LakeError, Manifest, Snapshot, read_held_names, read_intact_snapshots, read_snapshots,
+};
 
 /// A restore that has just selected the newest backup gets the time to write its pin.
 const KEPT_NEWEST_COUNT: usize = 2;
@@ -116,7 +118,8 @@ pub fn copy_backup(
     verified_files: &mut VerifiedFiles,
 ) -> Result<BackupReport, LakeError> {
     let mut report = BackupReport::default();
-    let backups = read_snapshots(destination)?;
+    // With a new list, the cleanup would delete the files of the backups in a lost one.
+    let backups = read_intact_snapshots(destination)?;
     let mut numbered_names = (0..).map(|number| match number {
         0 => format!("backup-{:016X}", snapshot.lsn.0),
         _ => format!("backup-{:016X}.{number}", snapshot.lsn.0),
@@ -270,7 +273,7 @@ pub fn delete_old_backups(
         return Ok(());
     }
     // Names sort by LSN.
-    let snapshots = read_snapshots(destination)?;
+    let snapshots = read_intact_snapshots(destination)?;
     let mut newest_snapshots = snapshots
         .values()
         .rev()
@@ -314,7 +317,7 @@ fn delete_unheld_files(
 ) -> Result<(), LakeError> {
     let files = destination.list_objects(SHARD_DIRECTORY)?;
     let mut holds = destination.list_objects(HOLD_DIRECTORY)?;
-    let mut backups = read_snapshots(destination)?;
+    let mut backups = read_intact_snapshots(destination)?;
     backups.retain(|_, backup| !backup.has_expired(now));
     let mut held_names = HashSet::new();
     for backup in backups.values() {

@@ -53,6 +53,10 @@ pub enum LakeError {
     OvertakenBackup,
     #[error("a deletion of this branch has begun; repeat `lakeshared branch delete`")]
     SealedSnapshots,
+    #[error(
+        "snapshots: the object is missing, although snapshots or backups have holds; restore it, or give backups an empty destination"
+    )]
+    LostSnapshots,
     #[error("{0} cannot be scanned until it has a newer Parquet image")]
     AwaitingImage(StripeId),
     #[error("the manifest has no user table {0}")]

@@ -60,7 +60,7 @@ pub use pins::{
 };
 pub use row_activity::{RowActivity, WordBounds};
 pub use snapshots::{
-    Snapshot, SnapshotCatalog, find_snapshot_at, is_snapshot_record_lost, is_valid_snapshot_name,
+    Snapshot, SnapshotCatalog, find_snapshot_at, is_valid_snapshot_name, read_intact_snapshots,
     read_snapshots, seal_snapshots,
 };
 pub use split::{read_live_roots, read_shard_trees, retire_shards, sweep_retired_shards};

@@ -189,15 +189,25 @@ pub fn read_snapshots(bucket: &Bucket) -> Result<BTreeMap<String, Snapshot>, Lak
         .unwrap_or_default())
 }
 
-/// Returns whether the list of snapshots is missing although one of them has a hold. The record is
-/// created before the first hold, and only the deletion of the whole cluster removes it.
-pub fn is_snapshot_record_lost(bucket: &Bucket) -> Result<bool, LakeError> {
-    let holds = bucket.list_objects(HOLD_DIRECTORY)?;
-    let id_prefix = format!("/{HOLD_ID_PREFIX}");
-    Ok(holds.iter().any(|hold| hold.name.contains(&id_prefix))
-        && bucket
-            .read_record::<SnapshotCatalog>(RECORD_NAME)?
-            .is_none())
+/// Like [`read_snapshots`], but fails if the list is missing although a snapshot has a hold. The record
+/// is created before the first hold, and only the deletion of the whole cluster removes it.
+pub fn read_intact_snapshots(bucket: &Bucket) -> Result<BTreeMap<String, Snapshot>, LakeError> {
+    let read_record = || bucket.read_record::<SnapshotCatalog>(RECORD_NAME);
+    if let Some(record) = read_record()? {
+        return Ok(record.value.snapshots);
+    }
+    let (holds, id_prefix) = (
+        bucket.list_objects(HOLD_DIRECTORY)?,
+        format!("/{HOLD_ID_PREFIX}"),
+    );
+    if !holds.iter().any(|hold| hold.name.contains(&id_prefix)) {
+        return Ok(BTreeMap::new());
+    }
+    // The first snapshot can have been created since the first read.
+    Ok(read_record()?
+        .ok_or(LakeError::LostSnapshots)?
+        .value
+        .snapshots)
 }
 
 /// Makes each later creation of a snapshot or a branch fail. Returns false instead if a branch exists.

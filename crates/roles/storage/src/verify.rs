@@ -12,7 +12,7 @@ use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{
     FileRef, HistoryPin, ImageEntry, ImageKind, LakeError, LogFile, LogFileEntry, Manifest,
-    Snapshot, decode_page_image, is_snapshot_record_lost, map_concurrently, read_manifest,
+    Snapshot, decode_page_image, map_concurrently, read_intact_snapshots, read_manifest,
     read_snapshots,
 };
 use lakeshared_parquet_image::{ImageReader, ImageSummary, SummarizedImage};
@@ -95,11 +95,7 @@ fn read_expected_snapshots(
     bucket: &Bucket,
     has_only_snapshots: bool,
 ) -> anyhow::Result<BTreeMap<String, Snapshot>> {
-    ensure!(
-        !is_snapshot_record_lost(bucket)?,
-        "snapshots: the object is missing, although snapshots have holds"
-    );
-    let snapshots = read_snapshots(bucket)?;
+    let snapshots = read_intact_snapshots(bucket)?;
     let is_readable = |snapshot: &Snapshot| snapshot.is_readable(SystemTime::now());
     ensure!(
         !has_only_snapshots || snapshots.values().any(is_readable),
