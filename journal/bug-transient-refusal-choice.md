@@ -20,23 +20,32 @@ A plan node that has taken the row path keeps it for its rescans, but the statem
 An independent tester (a model) of the cursor limit found three more cases. A cursor forgot its choice at each `FETCH`, which changes the statement's start time. A `VOLATILE` function's
 own choice replaced the caller's. And an `UPDATE` that took the row path at a limit returned to the scan nodes for its next scan.
 
-**Fix.**
+While writing the last fix, a developer (a model) found two cases without any fault. A rescan stayed on pages after scan nodes had refused other parameter values: the same subquery returned
+5198998000 and then 5453884600. And in a transaction that writes, a stable function ran on scan nodes in the leader but on pages in its parallel workers.
 
-- The limit of `reserve_plan_memory` is a memory limit, unless the plan alone exceeds it.
-- After an order-sensitive scan has met a memory limit, the statement's later such scans at that LSN read pages. The first fix had marked the scan nodes as unavailable instead, which kept the whole rest of a `CALL` on pages.
-  The second kept one LSN, which a `VOLATILE` function's own scan replaced, as the next tester showed.
-- Each plan node also remembers that scan nodes have answered it, whatever the statement's start time. It then fails instead of taking the row path at a limit or an outage.
+**Fix.** The scans of a statement share a log of their choices, which [order and errors](../docs/internals/order-and-errors.md#failures-within-a-statement) describes.
+
+- The log belongs to a statement and an LSN. A portal keeps it for later `FETCH`es, also for the functions that they call, and a parallel plan puts it in shared memory.
+- It identifies a choice by table and operator, so an unrelated top-N can still take the row path.
+- Transient refusals are told apart by their text, which `d61702b` also sends, and name their table. They are repeated for the rest of the statement, so they act as permanent ones.
+- The limit of local inputs is such a refusal again. So a role with `lakeshared.scan_memory_limit` gets the row path there, as in `d61702b`.
+- A plan node whose choice scan nodes have made asks them again for each rescan.
+- In a parallel plan of a transaction that writes, the leader also reads pages for a stable function's choices.
 
 | Rejected option | Reason |
 |---|---|
-| After any refusal, keep the statement's later order-sensitive scans of the same tables on pages | Built, and it fixed the rewritten table. An independent tester (a model) showed a wrong answer without any fault: a permanent refusal of an unrelated subquery moved one reference to a view to pages, while another, joined to a second table, stayed on scan nodes |
+| One slot for the last choice, keyed by the statement's start time and the LSN | Built. A `FETCH` has another start time, and a `VOLATILE` function replaced the value |
+| Mark the scan nodes as unavailable after a memory limit | Built. It kept the whole rest of a `CALL` on pages |
+| After any refusal, keep the statement's later order-sensitive scans of the same tables on pages | Built. An independent tester (a model) showed a wrong answer without any fault: a permanent refusal of an unrelated subquery moved one reference to a view to pages, while another, joined to a second table, stayed on scan nodes |
 | Fail on any refusal after an earlier choice | Statements with a permanent refusal of another scan would fail |
 | Wait for the Parquet image | It covers one case, and a query could wait for `storage.flush_interval` |
+| One log for each transaction and LSN | In `REPEATABLE READ`, an outage would fail every later statement that repeats a choice |
+| Identify the statement in its snapshot's `whenTaken` | Readers use that field, and `SnapshotData` must keep its layout |
 
-**Open.** The rewritten table is an expected failure. It needs a mark on transient refusals, which could then be handled as memory limits are. A tester also showed that two different plan nodes of a cursor are
-compared only within one `FETCH`. By reading, a `VOLATILE` function's choice between them hides the first one's.
+**Open.** A rescan still stays on pages if its row path has a correlated hashed subplan, whose hash table could otherwise be outdated. By reading, it also stays there if its first start was refused,
+so another plan node for the same subquery can differ. So can a view in the leader and a stable function in a parallel worker of a transaction that writes.
 
-**Cost.** At a memory limit, a statement fails with `53000` if scan nodes have made any choice for it, even in an unrelated subquery, and so does a role with `lakeshared.scan_memory_limit` at the limit of local inputs. A cursor whose top-N is rescanned fails with `58000`
-when its scan nodes are lost.
+**Cost.** A statement fails with `53000` or `58000` if a failure separates two choices that can be the same. That now includes transient refusals and the input of an `UPDATE`, which took the row path.
+Choices are told apart only by table and first sort column, and a window or an operator in PostgreSQL matches any choice in its tables. Each refused rescan costs a request.
 
-**Test.** `tests/test_scan_refusals.py`. The cases of the `UPDATE`, the function and the `CALL` were checked only with the tester's script.
+**Test.** `tests/test_scan_choice_scope.py` and `tests/test_scan_refusals.py`. The hashed subplan is an expected failure. No test covers the refusals of an old snapshot, a dropped table or a TOAST value.

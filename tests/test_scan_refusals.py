@@ -22,16 +22,13 @@ STEP_SQL = f"""SELECT (SELECT array_agg(id ORDER BY id)
 # The first and the last row choose among the same ties. The second one waits for the lock.
 RESCAN_SQL = STEP_SQL.format("(1, 1), (0, 2), (1, 3)")
 TWO_SCANS_SQL = f"{STEP_SQL.format('(1, 1), (0, 2)')} UNION ALL {STEP_SQL.format('(1, 3)')}"
+OPEN_CURSOR_SQL = f"BEGIN; DECLARE rows NO SCROLL CURSOR FOR {CURSOR_SQL}; FETCH rows"
+FIRST_NAMES_SQL = f"""(SELECT id FROM loans JOIN {LABELS_SQL.format(2_000)}
+    ON key = due_day + 1 AND label <> name ORDER BY name LIMIT 5) first_names"""
+EARLIEST_SQL = "(SELECT id FROM loans ORDER BY due_day LIMIT 1)"
 
 
-@pytest.mark.parametrize(
-    ("sql", "starts_at_limit"),
-    [(RESCAN_SQL, False), (TWO_SCANS_SQL, True)],
-    ids=["refused_rescan", "refused_first_scan"],
-)
-def test_local_input_limit_changes_no_choice_within_a_statement(
-    start_cluster, sql, starts_at_limit
-):
+def start_small_memory_cluster(start_cluster):
     cluster = start_cluster(
         "--scan-nodes=1",
         "--config=scan.worker_threads=2",
@@ -42,16 +39,27 @@ def test_local_input_limit_changes_no_choice_within_a_statement(
     cluster.query("""CREATE TABLE loans AS
         SELECT id, md5(id::text) AS name, id % 2 AS region, id / 2 % 50 AS due_day
         FROM generate_series(500000, 1, -1) id; ANALYZE loans""")
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("sql", "starts_at_limit"),
+    [(RESCAN_SQL, False), (TWO_SCANS_SQL, True)],
+    ids=["refused_rescan", "refused_first_scan"],
+)
+def test_local_input_limit_changes_no_choice_within_a_statement(
+    start_cluster, sql, starts_at_limit
+):
+    cluster = start_small_memory_cluster(start_cluster)
     with (
         cluster.connect(columnar="prefer") as analyst,
         ThreadPoolExecutor() as executor,
         cluster.connect() as locker,
         cluster.connect(columnar="require") as owner,
     ):
-        open_cursor_sql = f"BEGIN; DECLARE rows NO SCROLL CURSOR FOR {CURSOR_SQL}; FETCH rows"
         locker.execute("SELECT pg_advisory_lock(2)")
         if starts_at_limit:
-            owner.execute(open_cursor_sql)
+            owner.execute(OPEN_CURSOR_SQL)
         result = executor.submit(lambda: analyst.execute(sql).fetchall())
         wait_for_wait_event(locker, analyst.info.backend_pid, "advisory")
         if starts_at_limit:
@@ -61,7 +69,7 @@ def test_local_input_limit_changes_no_choice_within_a_statement(
             "no query is running",
         )
         if not starts_at_limit:
-            owner.execute(open_cursor_sql)
+            owner.execute(OPEN_CURSOR_SQL)
         locker.execute("SELECT pg_advisory_unlock(2)")
         # An error is a valid outcome.
         if not isinstance(result.exception(), errors.InsufficientResources):
@@ -69,7 +77,50 @@ def test_local_input_limit_changes_no_choice_within_a_statement(
             assert first_row == last_row
 
 
-@pytest.mark.xfail(strict=False, reason="a backend cannot tell that a refusal is transient")
+@pytest.mark.parametrize(
+    ("settings_sql", "sql"),
+    [
+        ("SET lakeshared.scan_memory_limit = '1GB'", f"SELECT count(*) FROM {FIRST_NAMES_SQL}"),
+        ("", f"SELECT (SELECT count(*) FROM {FIRST_NAMES_SQL}) WHERE {EARLIEST_SQL} > 0"),
+        (
+            "",
+            f"""WITH changed AS (UPDATE loans SET name = '' FROM {FIRST_NAMES_SQL}
+                WHERE loans.id = first_names.id RETURNING 1)
+            SELECT (SELECT count(*) FROM changed) WHERE {EARLIEST_SQL} > 0""",
+        ),
+    ],
+    ids=["role_limit", "after_unrelated_choice", "update_after_unrelated_choice"],
+)
+def test_local_input_limit_selects_the_row_path(start_cluster, settings_sql, sql):
+    cluster = start_small_memory_cluster(start_cluster)
+    with (
+        cluster.connect(columnar="prefer") as analyst,
+        cluster.connect(columnar="require") as owner,
+    ):
+        owner.execute(OPEN_CURSOR_SQL)
+        analyst.execute(f"BEGIN; {settings_sql}")
+        with analyst.transaction(force_rollback=True):
+            assert "for all queries" in str(analyst.execute(f"EXPLAIN ANALYZE {sql}").fetchall())
+        assert analyst.execute(sql).fetchall() == [(5,)]
+
+
+def test_rewritten_table_in_a_join_leaves_the_choice_in_another_table_on_scan_nodes(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--config=storage.flush_interval=1h")
+    cluster.query("""CREATE TABLE loans AS SELECT id, id % 2 AS region, id / 2 % 50 AS due_day
+            FROM generate_series(200000, 1, -1) id;
+        CREATE TABLE borrowers AS SELECT generate_series(1, 200000) AS id; ANALYZE;
+        CREATE VIEW batch AS SELECT id FROM loans WHERE region = 1 ORDER BY due_day LIMIT 9000""")
+    cluster.flush(image_all_stripes=True)
+    cluster.query("VACUUM FULL borrowers")
+    sum_sql = "SELECT sum(id) FROM batch"
+    join_sql = f"{sum_sql} JOIN borrowers USING (id)"
+    with cluster.connect(columnar="prefer") as analyst:
+        [(expected_sum,)] = analyst.execute(sum_sql)
+        for first_sql, last_sql in [(sum_sql, join_sql), (join_sql, sum_sql)]:
+            row = analyst.execute(f"SELECT ({first_sql}), ({last_sql})").fetchone()
+            assert row == (expected_sum, expected_sum)
+
+
 def test_first_image_of_a_rewritten_table_changes_no_choice_within_a_statement(start_cluster):
     cluster = start_cluster(
         "--scan-nodes=1", "--config=storage.flush_interval=8s", "--set=statement_timeout=1min"

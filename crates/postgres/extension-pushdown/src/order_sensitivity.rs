@@ -2,18 +2,20 @@
 
 use pgrx::pg_sys;
 
-use crate::fragment::Fragment;
+use crate::fragment::{Fragment, Grouping};
 use crate::nodes::{Expr, read_c_string, read_list};
 
 /// Returns whether pages can give another valid result for `fragment` than scan nodes.
 pub fn is_fragment_order_sensitive(fragment: &Fragment) -> bool {
     fragment.top_n.is_some()
         || !fragment.windows.is_empty()
-        || fragment.grouping.as_ref().is_some_and(|grouping| {
-            grouping.keys.iter().copied().any(can_equal_values_differ)
-                || (grouping.aggregates.iter().copied()).any(is_aggregate_order_sensitive)
-        })
+        || (fragment.grouping.as_ref()).is_some_and(is_grouping_order_sensitive)
         || (fragment.source.list_branches().into_iter()).any(is_fragment_order_sensitive)
+}
+
+pub fn is_grouping_order_sensitive(grouping: &Grouping) -> bool {
+    grouping.keys.iter().copied().any(can_equal_values_differ)
+        || (grouping.aggregates.iter().copied()).any(is_aggregate_order_sensitive)
 }
 
 /// `1.0` and `1.00`, or `0` and `-0`, are such values.

@@ -46,8 +46,10 @@ pub use postgres_function::{
 };
 pub use properties::count_row_bytes;
 pub use protocol::{
-    CacheUse, DatumColumn, MEMORY_LIMIT_REASON, Query, ResultBatch, SCAN_SERVICE, ScanError,
-    ScanRequest, ScanResponse, ScanStatistics, TierBytes,
+    AWAITING_IMAGE_REASON, CacheUse, DatumColumn, LOCAL_INPUT_LIMIT_REASON, MEMORY_LIMIT_REASON,
+    OLD_SNAPSHOT_REASON, Query, ResultBatch, SCAN_SERVICE, ScanError, ScanRequest, ScanResponse,
+    ScanStatistics, TierBytes, UNKNOWN_RELATION_REASON, UNREADABLE_TOAST_REASON, is_relation_named,
+    is_transient_refusal,
 };
 pub use row_error::{ErrorFunction, UNMASKABLE_SQLSTATE};
 pub use row_order::RowOrder;

@@ -157,6 +157,48 @@ pub enum ScanError {
 /// The start of the `Overloaded` reason of a query that has reached its own memory limit.
 pub const MEMORY_LIMIT_REASON: &str = "the query needs more than its memory limit";
 
+/// The start of the `Refused` reason of a plan whose rows fit only without those of other plans.
+pub const LOCAL_INPUT_LIMIT_REASON: &str =
+    "the rows that PostgreSQL has sent to a scan node for all queries";
+// These are parts of the reasons of the other transient refusals, also in earlier releases.
+pub const AWAITING_IMAGE_REASON: &str =
+    "the table has pages that storage has not yet written as Parquet";
+pub const OLD_SNAPSHOT_REASON: &str = "is older than the table's columnar data";
+pub const UNKNOWN_RELATION_REASON: &str = "was dropped or rewritten after the snapshot";
+pub const UNREADABLE_TOAST_REASON: &str = "a scan node cannot read a value in a TOAST table";
+
+/// Returns whether the `Refused` with `reason` depends on the state of the nodes. The same request can
+/// then succeed earlier or later.
+pub fn is_transient_refusal(reason: &str) -> bool {
+    [
+        LOCAL_INPUT_LIMIT_REASON,
+        AWAITING_IMAGE_REASON,
+        OLD_SNAPSHOT_REASON,
+        UNKNOWN_RELATION_REASON,
+        UNREADABLE_TOAST_REASON,
+    ]
+    .iter()
+    .any(|part| reason.contains(part))
+}
+
+/// Returns whether the `Refused` with `reason` is known to concern `relation`.
+pub fn is_relation_named(reason: &str, relation: RelationId) -> bool {
+    let name = relation.to_string();
+    reason.split([' ', ')']).any(|word| word == name)
+}
+
+impl ScanError {
+    /// Adds `relation` to the reason of a refusal that does not name it yet.
+    pub fn name_refused_relation(self, relation: RelationId) -> ScanError {
+        match self {
+            ScanError::Refused(reason) if !is_relation_named(&reason, relation) => {
+                ScanError::Refused(format!("{reason} (relation {relation})"))
+            }
+            error => error,
+        }
+    }
+}
+
 impl From<PanicError> for ScanError {
     fn from(error: PanicError) -> ScanError {
         ScanError::Internal(error.to_string())

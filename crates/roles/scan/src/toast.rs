@@ -13,7 +13,7 @@ use lakeshared_expression::services::ToastService;
 use lakeshared_pgformat::btree::{METAPAGE_BLOCK, read_root_block};
 use lakeshared_pgformat::toast::{ChunkAssembler, search_index_page};
 use lakeshared_pgformat::varlena::{EXTERNAL_POINTER_SIZE, Varlena, is_external};
-use lakeshared_plan::{ScanError, ToastRelations};
+use lakeshared_plan::{ScanError, ToastRelations, UNREADABLE_TOAST_REASON};
 use lakeshared_scheduler::{check_current_query, run_blocking};
 use lakeshared_storage_client::{ReadPosition, StorageClient};
 use lakeshared_types::{BlockNumber, Fork, Lsn, Page, PageId, RelationId};
@@ -204,7 +204,5 @@ impl ToastService for ToastReader {
 }
 
 fn create_refusal(cause: impl std::fmt::Display) -> ScanError {
-    ScanError::Refused(format!(
-        "a scan node cannot read a value in a TOAST table: {cause}"
-    ))
+    ScanError::Refused(format!("{UNREADABLE_TOAST_REASON}: {cause}"))
 }

@@ -117,7 +117,7 @@ impl Explainer {
     fn explain_execution(&self, scan: &ColumnarScan) {
         self.add_text(
             c"Row Path Reason",
-            scan.get_row_path_reason().unwrap_or_default(),
+            scan.get_last_row_path_reason().unwrap_or_default(),
         );
         if let Some(lsn) = scan.get_used_lsn() {
             self.add_text(c"Snapshot LSN", &lsn.to_string());

@@ -2,6 +2,7 @@
 
 mod activity;
 mod catalog;
+mod choices;
 mod constants;
 mod deparse;
 mod duplicate_keys;
@@ -160,6 +161,11 @@ pub fn list_plan_inputs(node: Pointer<pg_sys::PlanState>) -> Vec<Pointer<pg_sys:
     inputs
 }
 
+fn get_statement_time() -> pg_sys::TimestampTz {
+    // SAFETY: The function reads a global variable.
+    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
+}
+
 /// Packs five characters as `MAKE_SQLSTATE` does.
 fn parse_sqlstate(sqlstate: &str) -> i32 {
     let digits = sqlstate.bytes().take(5).rev();
@@ -273,7 +279,7 @@ unsafe extern "C-unwind" fn explain_scan(
         let scan = get_scan(node);
         explain::explain_scan(scan, plan, ancestors, Pointer::new(state));
         // EXPLAIN prints the children next. An unused row path would look like a page read.
-        if scan.get_row_path_reason().is_none() && !(*state).verbose {
+        if scan.get_last_row_path_reason().is_none() && !(*state).verbose {
             (*node).custom_ps = ptr::null_mut();
         }
     }

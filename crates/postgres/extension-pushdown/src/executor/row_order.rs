@@ -107,7 +107,7 @@ fn classify_inputs(node: Pointer<PlanState>, is_visible: bool) -> Vec<(Pointer<P
     }
 }
 
-fn classify_subplans(node: Pointer<PlanState>) -> Vec<(Pointer<PlanState>, bool)> {
+pub fn classify_subplans(node: Pointer<PlanState>) -> Vec<(Pointer<PlanState>, bool)> {
     // SAFETY: Both lists hold the states of subplans, each with its node and its plan.
     unsafe {
         let classify_subplan = |subplan: Pointer<SubPlanState>| {

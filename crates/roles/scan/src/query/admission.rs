@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use lakeshared_engine::{ExecutionContext, NodeResources};
 use lakeshared_plan::{
-    MEMORY_LIMIT_REASON, Plan, Query, QueryId, QueryOrigin, ScanCounters, ScanError,
+    LOCAL_INPUT_LIMIT_REASON, Plan, Query, QueryId, QueryOrigin, ScanCounters, ScanError,
     ScanQueryState, ScanQueryStatus, ScanStatistics, count_row_bytes,
 };
 use lakeshared_scheduler::run_blocking;
@@ -158,8 +158,7 @@ impl Admission {
         result
     }
 
-    /// A plan that waited for memory would keep its own, so it fails. That is a refusal only if
-    /// the plan can never fit, because the same query can otherwise succeed elsewhere in its statement.
+    /// A plan that waited for memory would keep its own, so it is refused: transiently, unless it can never fit.
     fn reserve_plan_memory(&self, plan: &Plan) -> Result<impl Sized, ScanError> {
         let byte_count = count_value_bytes(plan) * PLAN_COPY_COUNT;
         let limit_bytes = self.limits.memory_limit_bytes;
@@ -173,16 +172,13 @@ impl Admission {
             .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_plan))
         .is_err()
         {
-            if byte_count <= limit_bytes {
-                self.queries.lock().counters.overload_count += 1;
-                return Err(ScanError::Overloaded(format!(
-                    "{MEMORY_LIMIT_REASON}, because the rows that PostgreSQL has sent to a scan \
-                     node for all queries need more than {limit_bytes} bytes"
-                )));
-            }
             self.queries.lock().counters.refusal_count += 1;
+            let rows = match byte_count <= limit_bytes {
+                true => LOCAL_INPUT_LIMIT_REASON,
+                false => "the rows that PostgreSQL has sent to a scan node",
+            };
             return Err(ScanError::Refused(format!(
-                "the rows that PostgreSQL has sent to a scan node need more than {limit_bytes} bytes"
+                "{rows} need more than {limit_bytes} bytes"
             )));
         }
         Ok(scopeguard::guard(&self.plan_bytes, move |total_bytes| {

@@ -10,12 +10,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use lakeshared_engine::{CallError, DuplicateFilter, ExecutionContext, Fragment, StreamLog};
-use lakeshared_plan::TableScan;
+use lakeshared_plan::{AWAITING_IMAGE_REASON, ScanError, TableScan};
 use lakeshared_scheduler::run_blocking;
 use lakeshared_types::RelationId;
 
 use super::local::OutputSink;
-use crate::shard::{LsnPin, Shard, create_awaiting_image_error};
+use crate::shard::{LsnPin, Shard};
 use crate::store::ColumnGroup;
 use crate::table::SegmentSnapshot;
 
@@ -79,7 +79,7 @@ pub fn repeat_after_column_loss<T>(
             reload_time.get_or_insert_with(Instant::now);
         }
         if reload_time.is_some_and(|time| time.elapsed() < image_timeout)
-            && matches!(&result, Err(CallError::Node(error)) if *error == create_awaiting_image_error())
+            && matches!(&result, Err(CallError::Node(ScanError::Refused(reason))) if reason.starts_with(AWAITING_IMAGE_REASON))
             && log.is_none()
             && !has_unlogged_output
         {

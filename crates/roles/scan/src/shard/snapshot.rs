@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use lakeshared_plan::ScanError;
+use lakeshared_plan::{
+    AWAITING_IMAGE_REASON, OLD_SNAPSHOT_REASON, ScanError, UNKNOWN_RELATION_REASON,
+};
 use lakeshared_types::{Lsn, RelationId, abort_on_panic};
 
 use super::catalog::TableKey;
@@ -53,18 +55,18 @@ pub struct ShardSnapshot {
 }
 
 pub fn create_awaiting_image_error() -> ScanError {
-    ScanError::Refused("the table has pages that storage has not yet written as Parquet".to_owned())
+    ScanError::Refused(AWAITING_IMAGE_REASON.to_owned())
 }
 
 pub(super) fn refuse_old_snapshot(lsn: Lsn, floor: Lsn) -> ScanError {
     ScanError::Refused(format!(
-        "the snapshot at {lsn} is older than the table's columnar data, which starts at {floor}"
+        "the snapshot at {lsn} {OLD_SNAPSHOT_REASON}, which starts at {floor}"
     ))
 }
 
 fn refuse_unknown_relation(relation: RelationId) -> ScanError {
     ScanError::Refused(format!(
-        "relation {relation} was dropped or rewritten after the snapshot, or has no table descriptor"
+        "relation {relation} {UNKNOWN_RELATION_REASON}, or has no table descriptor"
     ))
 }
 
@@ -80,7 +82,9 @@ impl Shard {
         let start_snapshot = |request: &SnapshotRequest<'_>| {
             let mut state = self.lock_at_lsn(request.lsn, limit)?;
             let _policy = abort_on_panic();
-            let Some(pending) = self.take_snapshot(&mut state, request)? else {
+            let pending = (self.take_snapshot(&mut state, request))
+                .map_err(|error| error.name_refused_relation(request.relation))?;
+            let Some(pending) = pending else {
                 return Ok(None);
             };
             let missing_count = missing_stripes.len() + pending.snapshot.missing_indexes.len();
@@ -122,7 +126,8 @@ impl Shard {
         while !pending.as_ref().is_some_and(PendingSnapshot::is_complete) {
             let mut state = self.state.lock();
             let snapshot = pending.as_ref().map(|pending| &pending.snapshot);
-            let missing_count = snapshot.map_or(Ok(None), TableSnapshot::count_missing_stripes)?;
+            let missing_count = (snapshot.map_or(Ok(None), TableSnapshot::count_missing_stripes))
+                .map_err(|error| error.name_refused_relation(request.relation))?;
             let download_count = self.resources.log_downloads.count_saturated_downloads();
             match missing_count {
                 Some(0) => break,

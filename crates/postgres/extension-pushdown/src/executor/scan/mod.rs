@@ -1,6 +1,7 @@
 //! The state machine of one ColumnarScan.
 
 pub mod current_row;
+mod fallback;
 mod request;
 
 use std::ptr;
@@ -35,7 +36,7 @@ enum Phase {
     NotStarted,
     Streaming(Box<RowStream>),
     Finished,
-    /// Rescans stay on the row path, because it shares subplans with the node's own expressions.
+    /// Rescans stay on the row path, unless scan nodes have made a choice for an earlier start.
     RowPath {
         reason: String,
     },
@@ -56,8 +57,12 @@ pub struct ColumnarScan {
     pub read_extent: ReadExtent,
     /// The number of starts that have returned. Each but the first is a rescan.
     pub start_count: u64,
-    /// Whether scan nodes have answered any start, also in an earlier `FETCH`.
-    has_remote_answer: bool,
+    /// Whether scan nodes have chosen among the rows of any start.
+    has_remote_choice: bool,
+    /// The reason of the last row path that a rescan has left.
+    earlier_row_path_reason: Option<String>,
+    /// The tables that this scan reads in the row path of a larger one, after a transient failure.
+    replaced_table_oids: Vec<pg_sys::Oid>,
     /// One for each output of the fragment.
     output_layouts: Vec<OutputLayout>,
     /// It is decided at executor start, since later writes are invisible to the snapshot.
@@ -130,7 +135,9 @@ impl ColumnarScan {
                 local_inputs: LocalInputs::default(),
                 join_guards: JoinGuards::default(),
                 start_count: 0,
-                has_remote_answer: false,
+                has_remote_choice: false,
+                earlier_row_path_reason: None,
+                replaced_table_oids: Vec::new(),
                 output_layouts,
                 lsn,
                 checked_catalog_version: None,
@@ -152,6 +159,11 @@ impl ColumnarScan {
             Phase::RowPath { reason } => Some(reason),
             _ => None,
         }
+    }
+
+    /// Like `get_row_path_reason`, but for any start.
+    pub fn get_last_row_path_reason(&self) -> Option<&str> {
+        (self.get_row_path_reason()).or(self.earlier_row_path_reason.as_deref())
     }
 
     pub fn is_started(&self) -> bool {
@@ -334,9 +346,13 @@ impl ColumnarScan {
                 pg_sys::UpdateChangedParamSet(self.row_plan.as_ptr(), changed_parameters)
             });
             if self.get_row_path_reason().is_none() {
-                run_guarded(|| self.leave_stream(Phase::NotStarted));
-            } else if self.row_plan.read().chgParam.is_null() {
+                return run_guarded(|| self.leave_stream(Phase::NotStarted));
+            }
+            if self.row_plan.read().chgParam.is_null() {
                 unguarded::ExecReScan(self.row_plan.as_ptr());
+            }
+            if self.has_remote_choice {
+                run_guarded(|| self.leave_row_path());
             }
         }
     }

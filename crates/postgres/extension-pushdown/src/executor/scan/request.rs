@@ -1,11 +1,11 @@
 //! Sends the query of a scan, and again after an error that another plan or a further value can avoid.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::cell::Cell;
 
 use lakeshared_plan::{
-    CacheUse, MEMORY_LIMIT_REASON, MISSING_VALUE_SQLSTATE, MaskScope, Plan, Query, RowConsumer,
-    RowOrder, ScanError, UNMASKABLE_SQLSTATE, mask_errors, may_raise_unread_error,
+    CacheUse, LOCAL_INPUT_LIMIT_REASON, MEMORY_LIMIT_REASON, MISSING_VALUE_SQLSTATE, MaskScope,
+    Plan, Query, RowConsumer, RowOrder, ScanError, UNMASKABLE_SQLSTATE, is_transient_refusal,
+    mask_errors, may_raise_unread_error,
 };
 use lakeshared_types::Lsn;
 use pgrx::PgMemoryContexts;
@@ -15,17 +15,17 @@ use super::{ColumnarScan, Phase};
 use crate::client::{RemoteScan, ScanEvent};
 use crate::error_text::build_error_data;
 use crate::executor::activity::count_table_reads;
+use crate::executor::choices::Failure;
 use crate::executor::constants::RuntimeConstant;
 use crate::executor::hidden_rows::may_test_toasted_value;
 use crate::executor::partial_reads::ReadExtent;
 use crate::executor::replay::Recording;
 use crate::executor::row_stream::RowStream;
 use crate::executor::saved_settings::SavedSettings;
-use crate::executor::{parse_sqlstate, raise_scan_error};
+use crate::executor::{get_statement_time, parse_sqlstate, raise_scan_error};
 use crate::fragment::Fragment;
 use crate::function_server::DATA_EXCEPTION_CLASS;
 use crate::nodes::Pointer;
-use crate::order_sensitivity::is_fragment_order_sensitive;
 use crate::own_writes::{OwnWrites, count_changed_rows};
 use crate::settings::{AGGREGATE_CACHE, ColumnarMode, MODE};
 use crate::source::Source;
@@ -43,11 +43,6 @@ thread_local! {
     /// The start time of the last statement that found the scan nodes unavailable. Its other scans,
     /// including those inside row paths, do not wait for the same timeout again.
     static UNAVAILABLE_STATEMENT_TIME: Cell<pg_sys::TimestampTz> = const { Cell::new(0) };
-    /// The last result of `identify_choice` for a scan that scan nodes answered.
-    static LAST_CHOICE: Cell<Option<(pg_sys::TimestampTz, Lsn)>> = const { Cell::new(None) };
-    /// Its results for the last statement's scans that took the row path because scan nodes were
-    /// overloaded. Volatile functions have their own LSNs.
-    static OVERLOADED_CHOICES: RefCell<BTreeSet<(pg_sys::TimestampTz, Lsn)>> = const { RefCell::new(BTreeSet::new()) };
 }
 
 /// What PostgreSQL must compute before the next attempt to send the query.
@@ -140,6 +135,15 @@ impl ColumnarScan {
             && (is_internal || self.has_barrier_view() || error.to_row_error().is_none());
         match error {
             error if self.attempts.returned_row_count > 0 => return Err(error),
+            ScanError::Refused(reason)
+                if is_transient_refusal(&reason)
+                    && !self.prepare_row_path(&self.describe_refusal(&reason)) =>
+            {
+                return Err(match reason.starts_with(LOCAL_INPUT_LIMIT_REASON) {
+                    true => ScanError::Overloaded(reason),
+                    false => ScanError::Unavailable(reason),
+                });
+            }
             // The message, and in `require` mode the failure itself, can depend on a hidden row.
             ScanError::Refused(_) | ScanError::Sql { .. } if can_reveal_hidden_row => {
                 let reason = "scan nodes refused or failed, possibly for a hidden row".to_owned();
@@ -153,22 +157,23 @@ impl ColumnarScan {
             ScanError::Refused(reason) => self.use_row_path(reason),
             // The load of analysts must not fail the application's writes.
             ScanError::Overloaded(reason)
-                if self.fragment.is_modification_input
-                    || (self.is_in_modification() && !self.may_contradict_choice()) =>
+                if (self.fragment.is_modification_input || self.is_in_modification())
+                    && self.prepare_row_path(&Failure::Nodes) =>
             {
-                self.use_row_path_after_overload(reason)
+                self.use_row_path(reason)
             }
             // No retry can succeed, and the role has no limit that the row path would evade.
             ScanError::Overloaded(reason)
                 if reason.starts_with(MEMORY_LIMIT_REASON)
                     && !crate::origin::has_memory_limit()
                     && MODE.get() != ColumnarMode::Require
-                    && !self.may_contradict_choice() =>
+                    && self.prepare_row_path(&Failure::Nodes) =>
             {
-                self.use_row_path_after_overload(reason)
+                self.use_row_path(reason)
             }
             ScanError::Unavailable(reason)
-                if MODE.get() != ColumnarMode::Require && !self.may_contradict_choice() =>
+                if MODE.get() != ColumnarMode::Require
+                    && self.prepare_row_path(&Failure::Nodes) =>
             {
                 UNAVAILABLE_STATEMENT_TIME.set(get_statement_time());
                 self.use_row_path(reason);
@@ -202,38 +207,6 @@ impl ColumnarScan {
         let statement = unsafe { &*(*self.node.read().ss.ps.state).es_plannedstmt };
         statement.hasModifyingCTE
             || matches!(statement.commandType, CMD_UPDATE | CMD_DELETE | CMD_MERGE)
-    }
-
-    /// Returns whether pages could contradict a choice that scan nodes have made for the same statement.
-    fn may_contradict_choice(&self) -> bool {
-        (self.identify_choice())
-            .is_some_and(|id| self.has_remote_answer || LAST_CHOICE.get() == Some(id))
-    }
-
-    /// The overload can end before the statement's next choice, which must then read pages too.
-    fn use_row_path_after_overload(&mut self, reason: String) {
-        if let Some(id) = self.identify_choice() {
-            OVERLOADED_CHOICES.with_borrow_mut(|ids| {
-                if ids.first().is_some_and(|first_id| first_id.0 != id.0) {
-                    ids.clear();
-                }
-                ids.insert(id);
-            });
-        }
-        self.use_row_path(reason);
-    }
-
-    /// Returns whether scan nodes could contradict a choice that pages have made for the same statement.
-    fn follows_choice_on_pages(&self) -> bool {
-        !self.may_contradict_choice()
-            && (self.identify_choice())
-                .is_some_and(|id| OVERLOADED_CHOICES.with_borrow(|ids| ids.contains(&id)))
-    }
-
-    /// Identifies the statement, if the row path can give another valid result than scan nodes.
-    fn identify_choice(&self) -> Option<(pg_sys::TimestampTz, Lsn)> {
-        (self.is_order_visible || is_fragment_order_sensitive(&self.fragment))
-            .then_some((get_statement_time(), *self.lsn.as_ref().ok()?))
     }
 
     /// PostgreSQL tests a condition without columns before it reads the inputs of its join. Returns
@@ -358,8 +331,10 @@ impl ColumnarScan {
         let mut row_path_reason = None;
         if self.has_barrier_view() && may_test_toasted_value(&self.fragment.source) {
             row_path_reason = Some("a condition may read a hidden value in a TOAST table");
-        } else if self.follows_choice_on_pages() {
-            row_path_reason = Some("an earlier scan of the statement chose among rows on pages");
+        } else if self.shares_choice_with_workers_on_pages() {
+            row_path_reason = Some("parallel workers can choose among the same rows on pages");
+        } else if self.attempts.returned_row_count == 0 && self.repeat_earlier_failure()? {
+            return Ok(None);
         } else if let Some(index) = self.find_unpassed_gate() {
             if self.runtime_constants[index].is_missing() {
                 return Ok(Some(Prerequisite::Constant { index }));
@@ -477,22 +452,18 @@ impl ColumnarScan {
             error_column,
             attempts.returned_row_count,
         )?;
-        stream.start_recording(recording.flatten());
-        self.phase = Phase::Streaming(Box::new(stream));
-        LAST_CHOICE.set(self.identify_choice().or(LAST_CHOICE.get()));
-        self.has_remote_answer = true;
         count_table_reads(
             &fragment.source,
             (attempts.returned_row_count == 0).into(),
             0,
         );
+        stream.start_recording(recording.flatten());
+        match self.accept_remote_answer() {
+            true => self.phase = Phase::Streaming(Box::new(stream)),
+            false => stream.close_spool(),
+        }
         Ok(())
     }
-}
-
-fn get_statement_time() -> pg_sys::TimestampTz {
-    // SAFETY: The function reads a global variable.
-    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
 }
 
 fn unwrap_policy_error(error: ScanError) -> ScanError {

@@ -30,6 +30,7 @@ pub use self::invalidation::{
     get_invalidation_count, hash_parser_settings, record_planning_invalidations,
 };
 use self::row_buffer::RowBuffer;
+use super::choices;
 use super::partial_reads::assign_read_extents;
 use super::row_order::{SCAN_COUNT, has_caller_snapshot, relax_row_order};
 use super::scan::current_row::{install_cursor_hook, may_position_cursor, request_row_identities};
@@ -85,6 +86,7 @@ pub fn install_executor_hooks() {
     invalidation::register_invalidation_callbacks();
     history::allocate_counters();
     install_cursor_hook();
+    choices::install_shared_memory_hook();
     // SAFETY: The postmaster has one thread.
     PREVIOUS_HOOKS.get_or_init(|| unsafe {
         (
@@ -120,6 +122,7 @@ unsafe extern "C-unwind" fn start_executor(execution: *mut QueryDesc, flags: c_i
         }
         let earlier_scan_count = SCAN_COUNT.get();
         hook.unwrap_or(unguarded::standard_ExecutorStart)(execution, flags);
+        choices::register_started_portal(Pointer::new(execution));
         if SCAN_COUNT.get() != earlier_scan_count {
             run_guarded(|| relax_row_order(Pointer::new(execution)));
             run_guarded(|| assign_read_extents(Pointer::new(execution)));
@@ -158,6 +161,25 @@ fn find_switch_memory(execution: Pointer<QueryDesc>) -> Option<MemoryContext> {
 }
 
 unsafe extern "C-unwind" fn run_executor(
+    execution: *mut QueryDesc,
+    direction: ScanDirection::Type,
+    row_count: u64,
+    is_single_run: bool,
+) {
+    // SAFETY: The arguments are those of the hook, and no value has a destructor.
+    unsafe {
+        choices::register_resumable_portal(Pointer::new(execution), row_count != 0);
+        let shared_lsn = choices::publish_log(Pointer::new(execution));
+        run_with_trial(execution, direction, row_count, is_single_run);
+        if let Some(lsn) = shared_lsn {
+            run_guarded(|| choices::retrieve_log(lsn));
+        }
+    }
+}
+
+/// # Safety
+/// The arguments must be those of `ExecutorRun_hook`.
+unsafe fn run_with_trial(
     execution: *mut QueryDesc,
     direction: ScanDirection::Type,
     row_count: u64,

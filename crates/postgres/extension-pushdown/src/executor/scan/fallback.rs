@@ -1,0 +1,176 @@
+//! Moves a scan to the row path after a transient failure, as far as [`crate::executor::choices`] allows.
+
+use lakeshared_extension_pages::to_relation_id;
+use lakeshared_plan::{ScanError, is_relation_named};
+use lakeshared_types::Lsn;
+use pgrx::pg_sys::{self, Oid, PlanState, SubPlanState};
+
+use super::{ColumnarScan, Phase};
+use crate::executor::choices::{ChoiceLog, Failure, RequiredPath, Signature, update_log};
+use crate::executor::local_input::get_subplan_state;
+use crate::executor::row_order::{EXEC_FLAG_CALLER_SNAPSHOT, classify_subplans};
+use crate::executor::{get_scan, is_columnar_scan, list_plan_inputs};
+use crate::nodes::{Pointer, read_list};
+use crate::translate::open_locked_relation;
+
+impl ColumnarScan {
+    /// Returns `None` if the row path cannot give another valid result than scan nodes.
+    fn update_choice_log<T>(
+        &self,
+        update: impl FnOnce(&mut ChoiceLog, &Signature) -> T,
+    ) -> Option<T> {
+        let mut signature = Signature::new(&self.fragment, self.is_order_visible);
+        let lsn: Lsn = *self
+            .lsn
+            .as_ref()
+            .ok()
+            .filter(|_| signature.has_operator())?;
+        for &oid in &self.replaced_table_oids {
+            signature.remove_unidentified_operators(oid);
+        }
+        Some(update_log(lsn, |log| update(log, &signature)))
+    }
+
+    /// Returns false if the answer must be discarded, because a parallel worker has read pages since the request.
+    pub(super) fn accept_remote_answer(&mut self) -> bool {
+        let is_recorded = self.update_choice_log(ChoiceLog::record_remote_answer);
+        self.has_remote_choice |= is_recorded == Some(true);
+        is_recorded != Some(false)
+    }
+
+    /// Precedes a rescan, which can have the parameters of a start that scan nodes have answered.
+    ///
+    /// The row path shares its subplans with the node's own expressions. Only one of them would notice
+    /// that the hash table of a correlated subplan is outdated, so such a scan cannot alternate.
+    pub(super) fn leave_row_path(&mut self) {
+        let is_correlated_hash = |subplan: Pointer<SubPlanState>| {
+            // SAFETY: The state of a subplan has its node and an initialized plan.
+            unsafe {
+                (*subplan.read().subplan).useHashTable
+                    && !(*(*subplan.read().planstate).plan).extParam.is_null()
+            }
+        };
+        let nodes = list_nodes(self.row_plan, true).into_iter();
+        // SAFETY: The list holds the states of subplans.
+        let mut subplans = nodes.flat_map(|node| unsafe { read_list(node.read().subPlan) });
+        if !subplans.any(is_correlated_hash) {
+            self.earlier_row_path_reason = self.get_row_path_reason().map(str::to_owned);
+            self.phase = Phase::NotStarted;
+        }
+    }
+
+    /// The parallel workers of a transaction that writes read only pages, and can call the same function.
+    pub(super) fn shares_choice_with_workers_on_pages(&self) -> bool {
+        // SAFETY: The node has an executor state, and the functions read the transaction's state.
+        unsafe {
+            (*self.node.read().ss.ps.state).es_top_eflags & EXEC_FLAG_CALLER_SNAPSHOT != 0
+                && pg_sys::IsInParallelMode()
+                && pg_sys::GetTopTransactionIdIfAny() != pg_sys::InvalidTransactionId
+                && Signature::new(&self.fragment, self.is_order_visible).has_operator()
+        }
+    }
+
+    /// Returns false if the row path could contradict scan nodes. Otherwise the caller must select it.
+    pub(super) fn prepare_row_path(&self, failure: &Failure) -> bool {
+        let is_allowed = self
+            .update_choice_log(|log, signature| log.record_row_path(signature, failure))
+            != Some(false);
+        if is_allowed {
+            self.mark_replaced_tables(failure);
+        }
+        is_allowed
+    }
+
+    /// Selects the row path and returns true, if an earlier failure in the statement applies to this scan.
+    pub(super) fn repeat_earlier_failure(&mut self) -> Result<bool, ScanError> {
+        let failure = match self.update_choice_log(ChoiceLog::select_path) {
+            None | Some(RequiredPath::ScanNodes) => return Ok(false),
+            Some(RequiredPath::Pages(failure)) => failure,
+            Some(RequiredPath::Neither) => {
+                return Err(ScanError::Unavailable(
+                    "the statement has chosen among the rows of these tables on scan nodes and, \
+                     after a failure, on pages"
+                        .to_owned(),
+                ));
+            }
+        };
+        self.mark_replaced_tables(&failure);
+        let reason = "an earlier scan of the statement chose among rows on pages".to_owned();
+        match failure {
+            Failure::Tables(_) if !self.has_hidden_rows() => self.use_row_path(reason),
+            _ => self.phase = Phase::RowPath { reason },
+        }
+        Ok(true)
+    }
+
+    /// A transient refusal applies to the table that `reason` names, or else to all of the scan.
+    pub(super) fn describe_refusal(&self, reason: &str) -> Failure {
+        let mut oids = self.list_leaf_oids();
+        let is_named = |&oid: &Oid| {
+            is_relation_named(reason, to_relation_id(open_locked_relation(oid).rd_locator))
+        };
+        if let Some(oid) = oids.iter().copied().find(is_named) {
+            oids = vec![oid];
+        }
+        Failure::Tables(oids)
+    }
+
+    fn list_leaf_oids(&self) -> Vec<Oid> {
+        let tables = self.fragment.source.list_tables().into_iter();
+        tables.flat_map(|table| &table.leaf_oids).copied().collect()
+    }
+
+    /// The row path has this scan's operators in PostgreSQL, where its smaller scans cannot identify
+    /// them. It also contains the local inputs, whose operators are not this scan's.
+    fn mark_replaced_tables(&self, failure: &Failure) {
+        let mut oids = self.list_leaf_oids();
+        oids.retain(|&oid| failure.affects_table(oid));
+        // SAFETY: The node has an executor state.
+        let executor = unsafe { Pointer::new(self.node.read().ss.ps.state) };
+        for input in self.fragment.source.list_local_inputs() {
+            let subplan = get_subplan_state(executor, input.plan_id.get());
+            visit_scans(subplan, true, &mut |scan| {
+                let input_oids = scan.list_leaf_oids();
+                oids.retain(|oid| !input_oids.contains(oid));
+            });
+        }
+        visit_scans(self.row_plan, false, &mut |scan| {
+            let mut scan_oids = scan.list_leaf_oids();
+            scan_oids.retain(|oid| oids.contains(oid) && !scan.replaced_table_oids.contains(oid));
+            scan.replaced_table_oids.extend(scan_oids);
+        });
+    }
+}
+
+/// Returns `root` and the nodes below it, also in row paths. None of them may be running.
+fn list_nodes(root: Pointer<PlanState>, includes_subplans: bool) -> Vec<Pointer<PlanState>> {
+    let (mut nodes, mut stack) = (Vec::new(), vec![root]);
+    while let Some(node) = stack.pop() {
+        nodes.push(node);
+        let mut inputs = list_plan_inputs(node);
+        if !includes_subplans {
+            for (subplan, _) in classify_subplans(node) {
+                inputs.retain(|input| input.as_ptr() != subplan.as_ptr());
+            }
+        }
+        stack.extend(inputs);
+        if is_columnar_scan(node) {
+            // SAFETY: The node is an initialized ColumnarScan, and is not running.
+            stack.push(unsafe { get_scan(node.as_ptr().cast()) }.row_plan);
+        }
+    }
+    nodes
+}
+
+/// Visits the scans among the result of [`list_nodes`].
+fn visit_scans(
+    root: Pointer<PlanState>,
+    includes_subplans: bool,
+    visit: &mut impl FnMut(&mut ColumnarScan),
+) {
+    let nodes = list_nodes(root, includes_subplans).into_iter();
+    for node in nodes.filter(|&node| is_columnar_scan(node)) {
+        // SAFETY: The node is an initialized ColumnarScan, and is not running.
+        visit(unsafe { get_scan(node.as_ptr().cast()) });
+    }
+}
