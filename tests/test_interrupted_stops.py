@@ -271,7 +271,6 @@ def test_unlogged_rows_follow_the_outcome_of_a_commit_that_a_stop_interrupts(
     assert cluster.query(COUNT_SESSIONS) == [(0,)]
 
 
-@pytest.mark.xfail(reason="the page has a multixact that the log lacks", raises=AssertionError)
 def test_stop_whose_multixact_reaches_no_log_node_keeps_unlogged_rows(start_cluster):
     cluster = start_cluster(*LOG_OUTAGE_OPTIONS)
     cluster.query(CREATE_SESSIONS)
@@ -281,6 +280,71 @@ def test_stop_whose_multixact_reaches_no_log_node_keeps_unlogged_rows(start_clus
         session.execute("BEGIN; SELECT pg_current_xact_id()")
         stop_during_commit(cluster, session, f"{lock_rows}; COMMIT", LOG_NAMES)
     assert cluster.query("DELETE FROM sessions RETURNING 1") == 1000 * [(1,)]
+
+
+@pytest.mark.parametrize(("log_names", "expected_sum"), [(LOG_NAMES[:2], 2500), (LOG_NAMES, 0)])
+def test_multixacts_of_an_interrupted_commit_keep_their_members(
+    start_cluster, log_names, expected_sum
+):
+    cluster = start_cluster(*LOG_OUTAGE_OPTIONS, "--readers=1")
+    cluster.query("""CREATE TABLE loans AS SELECT 0 AS balance; CREATE UNLOGGED TABLE carts AS
+        SELECT generate_series(1, 2500) AS id, 0 AS total; CREATE INDEX ON carts (id)""")
+    with ExitStack() as stack:
+        owner, session = (stack.enter_context(closing(cluster.connect())) for _ in range(2))
+        # Each row has another locker, so their multixacts exceed a page of offsets.
+        owner.execute("""BEGIN; DO $$ BEGIN FOR cart_id IN 1..2500 LOOP BEGIN
+            PERFORM FROM carts WHERE id = cart_id FOR KEY SHARE; EXCEPTION WHEN raise_exception THEN
+        END; END LOOP; END $$""")
+        session.execute("BEGIN; UPDATE loans SET balance = 1; UPDATE carts SET id = 0 WHERE false")
+        stop_during_commit(cluster, session, "UPDATE carts SET total = 1; COMMIT", log_names)
+    with cluster.connect() as owner, cluster.connect() as session:
+        owner.execute("BEGIN; SELECT FROM loans FOR KEY SHARE")
+        session.execute("UPDATE loans SET balance = 7")
+        owner.execute("COMMIT")
+    # The next writer reads the multixacts from storage.
+    cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    assert cluster.query("SELECT count(*), sum(total) FROM carts") == [(2500, expected_sum)]
+    assert cluster.query("TABLE loans") == [(7,)]
+
+
+def test_stop_while_a_page_split_waits_for_the_log_keeps_unlogged_rows(start_cluster):
+    cluster = start_cluster(*LOG_OUTAGE_OPTIONS, "--set=shared_buffers=4MB", "--set=autovacuum=off")
+    cluster.query(f"""{CREATE_SESSIONS}; CREATE EXTENSION amcheck;
+        CREATE TABLE loans WITH (fillfactor = 10) AS SELECT generate_series(1, 1000) AS id;
+        CREATE FUNCTION widen(id int) RETURNS text IMMUTABLE RETURN
+            (SELECT string_agg(md5(id || ' ' || part), '') FROM generate_series(1, 60) AS part);
+        CREATE INDEX wide_index ON sessions (widen(id))""")
+    # Nearly every new buffer is for a split, and one of them must evict a page of `loans`.
+    sql = "DELETE FROM loans; INSERT INTO sessions SELECT generate_series(1001, 100000)"
+    with closing(cluster.connect()) as session:
+        session.execute("BEGIN; INSERT INTO sessions VALUES (0); INSERT INTO loans VALUES (0)")
+        stop_during_commit(cluster, session, sql, LOG_NAMES)
+    cluster.query("SELECT bt_index_check('wide_index', heapallindexed => true)")
+    cluster.query("VACUUM sessions")
+    assert cluster.query(COUNT_SESSIONS) == [(1000,)]
+
+
+def test_stop_while_a_parallel_worker_waits_for_the_log_keeps_unlogged_rows(start_cluster):
+    cluster = start_cluster(*LOG_OUTAGE_OPTIONS)
+    cluster.query(f"""{CREATE_SESSIONS}; CREATE FUNCTION flush_after_lock() RETURNS pg_lsn
+        PARALLEL SAFE LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock_shared(1);
+        RETURN pg_logical_emit_message(false, '', '', true); END $$""")
+    find_worker = """SELECT FROM pg_stat_activity
+        WHERE backend_type = 'parallel worker' AND wait_event = %s"""
+    with ExitStack() as stack:
+        observer, session = (stack.enter_context(closing(cluster.connect())) for _ in range(2))
+        observer.execute("SELECT pg_advisory_lock(1)")
+        session.execute("SET debug_parallel_query = on")
+        session.pgconn.send_query(b"SELECT flush_after_lock()")
+        wait_until(lambda: observer.execute(find_worker, ["advisory"]).rowcount, "a worker runs")
+        with pause_processes([cluster.get_node(name).pid for name in LOG_NAMES]):
+            observer.execute("SELECT pg_advisory_unlock(1)")
+            wait_until(lambda: observer.execute(find_worker, ["SyncRep"]).rowcount, "it waits")
+            cluster.kill_nodes(*LOG_NAMES)
+    cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    assert cluster.query(COUNT_SESSIONS) == [(1000,)]
 
 
 def test_stop_while_a_backend_waits_for_a_lightweight_lock_keeps_unlogged_rows(start_cluster):

@@ -60,7 +60,8 @@ impl WriterSettings {
 }
 
 /// What a shutdown without a log majority writes, as JSON, once the unlogged relations are in their
-/// files. They are valid if the log ends with WAL of `writer_id`, at `min_lsn` or later.
+/// files. They are valid if the log ends with WAL of `writer_id`, at `min_lsn` or later, or
+/// with the help of [`UnconfirmedMultixacts`].
 #[derive(Serialize, Deserialize)]
 pub struct UnconfirmedStop {
     pub writer_id: u64,
@@ -73,6 +74,20 @@ pub struct UnconfirmedStop {
 
 impl UnconfirmedStop {
     pub const FILE_NAME: &str = "lakeshared_unconfirmed_stop";
+}
+
+/// The multixact records that no log majority had acknowledged at an [`UnconfirmedStop`], as JSON. The
+/// next writer logs those that the log lacks, because unlogged pages can name their multixacts.
+#[derive(Serialize, Deserialize)]
+pub struct UnconfirmedMultixacts {
+    /// The records follow this LSN.
+    pub start_lsn: Lsn,
+    /// The end LSN, `xl_info` and main data of each, in WAL order.
+    pub records: Vec<(Lsn, u8, Vec<u8>)>,
+}
+
+impl UnconfirmedMultixacts {
+    pub const FILE_NAME: &str = "lakeshared_unconfirmed_multixacts";
 }
 
 impl Default for WriterSettings {

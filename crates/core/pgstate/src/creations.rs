@@ -30,7 +30,7 @@ pub(crate) struct Creations {
     databases: BTreeMap<Oid, Oid>,
 }
 
-/// The WAL from [`SystemState::abort_pending_creations`].
+/// The WAL from [`SystemState::abort_pending_creations`] and [`SystemState::append_multixact_record`].
 #[derive(Default)]
 pub struct AbortRecords {
     start_lsn: Lsn,
@@ -90,6 +90,19 @@ impl SystemState {
             self.append_record(NewRecord { xid, ..record }, &mut records)?;
         }
         Ok(records)
+    }
+
+    /// Applies a multixact record of the last writer that the log lacks, and adds it to `records`.
+    pub fn append_multixact_record(
+        &mut self,
+        info: u8,
+        data: &[u8],
+        records: &mut AbortRecords,
+    ) -> Result<(), StateError> {
+        self.append_record(
+            NewRecord::new(ResourceManager::MultiXact, info, data),
+            records,
+        )
     }
 
     fn append_record(

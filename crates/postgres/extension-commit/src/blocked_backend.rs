@@ -25,6 +25,13 @@ fn has_timed_out() -> bool {
 }
 
 pub(crate) extern "C" fn check_wait(wait_event: u32, is_first_call: bool) {
+    // SAFETY: the variable belongs to this thread.
+    if unsafe { pg_sys::MyProcPort.is_null() } {
+        if is_lock_or_flush_wait(wait_event) {
+            wait_at_stop_barrier();
+        }
+        return;
+    }
     if is_first_call {
         MAJORITY_WAIT.set(MajorityWait::default());
     }
@@ -40,10 +47,10 @@ pub(crate) extern "C" fn check_wait(wait_event: u32, is_first_call: bool) {
     let worker_events = list_worker_wait_events();
     let is_blocked = is_lock_or_flush_wait(wait_event)
         || (wait_event & WAIT_CLASS_MASK == PG_WAIT_IPC && worker_events.is_empty());
-    if worker_events.into_iter().any(is_lock_or_flush_wait)
-        || (is_blocked && !can_process_interrupts())
-    {
+    let has_blocked_worker = worker_events.into_iter().any(is_lock_or_flush_wait);
+    if has_blocked_worker || (is_blocked && !can_process_interrupts()) {
         disconnect_client();
+        wait_at_stop_barrier();
     } else if is_blocked {
         IS_ERROR_PENDING.set(true);
         // SAFETY: the flag and the latch belong to this process.

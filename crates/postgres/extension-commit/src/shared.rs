@@ -31,7 +31,7 @@ impl<T> std::ops::Deref for Padded<T> {
     }
 }
 
-/// Only the streamer's process writes these, except for the last five.
+/// Only the streamer's process writes these, except for the last six.
 pub(crate) struct Positions {
     /// A log majority holds the WAL through this record boundary, and exactly the commits at or
     /// below it are visible. It passes a commit only while `ProcArrayLock` is held exclusively.
@@ -60,6 +60,8 @@ pub(crate) struct Positions {
     pub(crate) last_reserved_xid: Padded<AtomicU64>,
     /// The buffers below this index are in huge pages, or a process is moving them there.
     pub(crate) collapsed_buffer_count: Padded<AtomicUsize>,
+    /// The processes that wait for the log in a critical section, and can hold a page's lock.
+    pub(crate) critical_wait_count: Padded<AtomicU32>,
     pub(crate) pacing: Padded<PacingState>,
     pub(crate) prewarm: Padded<PrewarmState>,
     request_flags: Padded<AtomicU32>,

@@ -2,17 +2,18 @@
 //!
 //! Their pages stay valid if the log loses its unacknowledged WAL. No commit in that WAL has been
 //! visible, so no hint bit depends on it, and no later writer assigns one of its XIDs. Only a
-//! multixact needs its record.
+//! multixact needs its record, which is therefore saved too.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use lakeshared_config::{UnconfirmedStop, WriterSettings};
+use lakeshared_config::{UnconfirmedMultixacts, UnconfirmedStop, WriterSettings};
 use lakeshared_pgformat::wal::{ResourceManager, WalDecoder};
+use lakeshared_pgstate::is_status_truncation;
 use lakeshared_types::Lsn;
 use pgrx::prelude::*;
 
-use crate::ffi::exit_as_crash;
+use crate::ffi::{BGWORKER_FLUSHES_WAL, exit_as_crash};
 use crate::lease::{is_log_stalled, read_leased_visible_lsn};
 use crate::shared::{Shared, get_process_number, get_shared};
 use crate::slot::SlotState;
@@ -59,9 +60,14 @@ impl ShutdownMonitor {
             return Ok(());
         }
         let end_lsn = wal_reader::wait_for_inserted_lsn();
+        let multixacts = read_multixacts(Lsn(shared.get_visible_lsn()), end_lsn)?;
+        std::fs::write(
+            UnconfirmedMultixacts::FILE_NAME,
+            serde_json::to_vec(&multixacts)?,
+        )?;
         let stop = UnconfirmedStop {
             writer_id: shared.handover.get_writer_id(),
-            min_lsn: find_min_lsn(Lsn(shared.get_visible_lsn()), end_lsn)?,
+            min_lsn: (multixacts.records.last()).map_or(multixacts.start_lsn, |record| record.0),
             end_lsn,
             // SAFETY: the function only increments a counter in shared memory.
             unlogged_lsn: Lsn(unsafe { pg_sys::GetFakeLSNForUnloggedRel() }),
@@ -78,8 +84,18 @@ pub(crate) fn wait_at_stop_barrier() {
     let shared = get_shared();
     let lsn = shared.positions.stop_barrier_lsn.load(SeqCst);
     // SAFETY: the counter belongs to this thread.
-    if lsn > shared.get_visible_lsn() && unsafe { pg_sys::CritSectionCount } == 0 {
+    if lsn > shared.get_visible_lsn() && unsafe { pg_sys::CritSectionCount } == 0 && is_backend() {
         wait_for_flush(lsn);
+    }
+}
+
+/// Returns whether the streamer's [`list_backend_numbers`] has this process.
+fn is_backend() -> bool {
+    // SAFETY: the variables belong to this thread, and a background worker's entry is never freed.
+    unsafe {
+        let worker = pg_sys::MyBgworkerEntry.as_ref();
+        (0..pg_sys::MaxBackends).contains(&{ pg_sys::MyProcNumber })
+            && worker.is_none_or(|worker| worker.bgw_flags & BGWORKER_FLUSHES_WAL == 0)
     }
 }
 
@@ -95,10 +111,14 @@ fn list_backend_numbers() -> impl Iterator<Item = usize> {
     })
 }
 
-/// Returns false if a waiting backend has locked a page of an unlogged relation in order to change it.
+/// Call this once all backends wait for the log. Returns false if one can be changing an unlogged page.
+///
+/// Outside a critical section, PostgreSQL leaves its locked pages as valid as an error requires.
 fn write_unlogged_buffers() -> bool {
-    // SAFETY: the streamer has a `PGPROC` and holds no lock. No process changes a buffer's tag, and
-    // each buffer is pinned and share-locked during its write. An error ends the server.
+    let has_critical_wait = get_shared().positions.critical_wait_count.load(SeqCst) > 0;
+    // SAFETY: the streamer has a `PGPROC` and holds no lock. No process changes a buffer's tag. Each
+    // buffer is pinned during its write, and is either share-locked or locked by a backend that
+    // cannot continue. An error ends the server.
     unsafe {
         if pg_sys::CurrentResourceOwner.is_null() {
             pg_sys::CurrentResourceOwner =
@@ -121,29 +141,34 @@ fn write_unlogged_buffers() -> bool {
             }
             let lock = &raw mut (*descriptor).content_lock;
             let is_locked = pg_sys::LWLockConditionalAcquire(lock, pg_sys::LWLockMode::LW_SHARED);
-            if is_locked {
+            let is_valid = is_locked || !has_critical_wait;
+            if is_valid {
                 pg_sys::FlushOneBuffer(buffer);
+            }
+            if is_locked {
                 pg_sys::LWLockRelease(lock);
             }
             pg_sys::ReleaseBuffer(buffer);
-            is_locked
+            is_valid
         })
     }
 }
 
-/// Returns the end of the last multixact record up to `end_lsn`, or `visible_lsn` if none follows it.
-fn find_min_lsn(visible_lsn: Lsn, end_lsn: Lsn) -> anyhow::Result<Lsn> {
-    let (mut min_lsn, mut decoder) = (visible_lsn, WalDecoder::new(visible_lsn));
-    let mut read_lsn = visible_lsn;
+/// Omits truncations, which take effect only once they are visible.
+fn read_multixacts(start_lsn: Lsn, end_lsn: Lsn) -> anyhow::Result<UnconfirmedMultixacts> {
+    let (mut records, mut decoder) = (Vec::new(), WalDecoder::new(start_lsn));
+    let mut read_lsn = start_lsn;
     while read_lsn < end_lsn {
         let entry = wal_reader::read_entry(read_lsn, end_lsn)?;
         read_lsn = read_lsn + entry.len() as u64;
         let mut input = entry.as_slice();
         while let Some(record) = decoder.decode_next(&mut input)? {
-            if record.resource_manager == ResourceManager::MultiXact {
-                min_lsn = record.end_lsn;
+            if record.resource_manager == ResourceManager::MultiXact
+                && !is_status_truncation(&record)
+            {
+                records.push((record.end_lsn, record.info, record.main_data.to_vec()));
             }
         }
     }
-    Ok(min_lsn)
+    Ok(UnconfirmedMultixacts { start_lsn, records })
 }

@@ -27,7 +27,16 @@ pub(crate) extern "C" fn get_flushed_lsn() -> XLogRecPtr {
 }
 
 pub(crate) extern "C" fn wait_for_flush(lsn: XLogRecPtr) {
+    // SAFETY: the counters belong to this thread. Each lightweight lock holds interrupts.
+    let is_critical = unsafe { pg_sys::CritSectionCount > 0 && pg_sys::InterruptHoldoffCount > 0 };
+    let wait_count = &get_shared().positions.critical_wait_count;
+    if is_critical {
+        wait_count.fetch_add(1, SeqCst);
+    }
     wait_until_visible(lsn, None);
+    if is_critical {
+        wait_count.fetch_sub(1, SeqCst);
+    }
 }
 
 /// The slot is set before the record is inserted, and the publisher scans the slots after the

@@ -133,6 +133,17 @@ impl StartState {
                     .spawn(|| SavedFiles::download_files(&bucket, &handover, &staging_directory));
                 let mut state = StartState::fetch_once(&mut client, leadership)?;
                 state.saved_files = join_thread(download)?;
+                for (_, info, data) in state
+                    .saved_files
+                    .iter()
+                    .flat_map(|files| &files.multixact_records)
+                {
+                    (state.system_state).append_multixact_record(
+                        *info,
+                        data,
+                        &mut state.abort_records,
+                    )?;
+                }
                 Ok(state)
             });
             match result {

@@ -7,7 +7,8 @@
 //! cluster has its own log ID.
 //!
 //! After an [`UnconfirmedStop`], the objects are `writer/LSN-LOG_ID-WRITER_ID/INDEX`. They are valid
-//! while the log ends with that writer's WAL, at that LSN or later.
+//! while the log ends with that writer's WAL, at that LSN or later. If it ends earlier, they need the
+//! records of [`UnconfirmedMultixacts`].
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -16,7 +17,7 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError};
-use lakeshared_config::{UnconfirmedStop, WriterSettings};
+use lakeshared_config::{UnconfirmedMultixacts, UnconfirmedStop, WriterSettings};
 use lakeshared_lake::{map_concurrently, read_live_roots};
 use lakeshared_log_client::{Handover, LogRecord};
 use lakeshared_pgstate::{decompress_lz4, read_unlogged_lsn, write_unlogged_lsn};
@@ -145,7 +146,7 @@ fn list_stops(bucket: &Bucket, log_id: u64) -> Result<Vec<StopId>, BucketError> 
     Ok(stops.filter(|stop| stop.log_id == log_id).collect())
 }
 
-/// Returns the stop whose files are valid at the end of the log, and its part 0.
+/// Returns the stop whose files can be valid at the end of the log, and its part 0.
 fn find_valid_stop(
     bucket: &Bucket,
     handover: &Handover,
@@ -165,20 +166,21 @@ fn find_valid_stop(
     }
     let writer_id = handover.find_last_writer_id();
     let mut stops = list_stops(bucket, log_id)?.into_iter();
-    match stops.find(|stop| writer_id.is_some() && stop.writer_id == writer_id) {
-        Some(stop) if stop.lsn > lsn => {
-            tracing::error!(
-                "unlogged relations are empty: they need the WAL through {}, but the log ends at {lsn}",
-                stop.lsn
-            );
-            Ok(None)
-        }
-        stop => stop.map_or(Ok(None), read_first_part),
-    }
+    let stop = stops.find(|stop| writer_id.is_some() && stop.writer_id == writer_id);
+    stop.map_or(Ok(None), read_first_part)
 }
 
 pub(crate) fn read_unconfirmed_stop(root: &Path) -> Option<UnconfirmedStop> {
     serde_json::from_slice(&std::fs::read(root.join(UnconfirmedStop::FILE_NAME)).ok()?).ok()
+}
+
+/// Returns `None` if the stop was made by a release that saved no multixacts.
+fn read_multixacts(root: &Path) -> anyhow::Result<Option<UnconfirmedMultixacts>> {
+    let path = root.join(UnconfirmedMultixacts::FILE_NAME);
+    if !path.try_exists()? {
+        return Ok(None);
+    }
+    Ok(Some(serde_json::from_slice(&std::fs::read(path)?)?))
 }
 
 /// Returns the files below `root/directory`, relative to `root`.
@@ -237,6 +239,9 @@ fn plan_parts(root: &Path) -> anyhow::Result<Vec<Vec<Extent>>> {
     };
     let mut paths = list_files(root, STATISTICS_DIRECTORY)?;
     paths.extend(database_paths.iter().filter(is_saved).cloned());
+    if root.join(UnconfirmedMultixacts::FILE_NAME).exists() {
+        paths.push(UnconfirmedMultixacts::FILE_NAME.into());
+    }
     let (mut parts, mut part, mut part_bytes) = (Vec::new(), Vec::new(), 0);
     for path in paths {
         let file_bytes = root.join(&path).metadata()?.len();
@@ -374,6 +379,8 @@ pub(crate) struct SavedFiles {
     directory: PathBuf,
     unlogged_lsn: Lsn,
     is_unconfirmed: bool,
+    /// The part of [`UnconfirmedMultixacts::records`] that the log lacks.
+    pub(crate) multixact_records: Vec<(Lsn, u8, Vec<u8>)>,
 }
 
 impl SavedFiles {
@@ -414,7 +421,21 @@ impl SavedFiles {
         map_concurrently(&indexes, TRANSFER_THREAD_COUNT, |&index| {
             extract_part(index)
         })?;
+        let (log_end, mut multixact_records) = (handover.get_log_end(), Vec::new());
+        if stop.lsn > log_end {
+            let multixacts = read_multixacts(directory)?.filter(|saved| saved.start_lsn <= log_end);
+            let Some(multixacts) = multixacts else {
+                tracing::error!(
+                    "unlogged relations are empty: they need the WAL through {}, but the log ends at {log_end}",
+                    stop.lsn
+                );
+                return Ok(None);
+            };
+            multixact_records = multixacts.records;
+            multixact_records.retain(|&(end_lsn, ..)| end_lsn > log_end);
+        }
         Ok(Some(SavedFiles {
+            multixact_records,
             directory: directory.to_owned(),
             unlogged_lsn,
             is_unconfirmed: stop.writer_id.is_some(),
