@@ -18,9 +18,12 @@ Trimming up to the manifests' LSN without a writer was rejected: a node can hold
 Three sources of WAL still passed the limit. `pg_switch_wal()` and `pg_create_restore_point()` now wait like any write. At the limit for free space a query prunes no page,
 and the old row of `REPLICA IDENTITY FULL`, which can have 1 GB, is refused before it is logged. It cannot wait, because its page is locked.
 
-**Not fixed.** A node must still refuse entries if another program fills its disk between two acknowledgements, or if large records that each fit, or a commit record with millions of
-subtransactions, exceed the reserve. Unless space is freed, recovery then needs a restart of the writer, which [keeps unlogged tables](bug-unlogged-rows-lost-at-stop.md).
+Several such rows or messages could each pass the check before any was inserted. Now each counts for the others from its check until its insertion.
+
+**Not fixed.** A node must still refuse entries if another program fills its disk between two acknowledgements, or if a commit record with millions of
+subtransactions exceeds the reserve. Unless space is freed, recovery then needs a restart of the writer, which [keeps unlogged tables](bug-unlogged-rows-lost-at-stop.md).
 Below 20 MiB, other files on the disk must be deleted first. Each election can take a segment of the reserved space, so it allows about three.
+Giving that space to the running writer was rejected by reading: a full node answers no probe, so it cannot tell whether the others have committed its refused entries, and would spend the elections' space needlessly.
 
 **Cost.** `VACUUM` fails with `53000` while writes are refused, whatever the table's size.
 

@@ -196,3 +196,28 @@ def test_switches_pruning_and_large_old_rows_leave_the_reserve_of_the_log(start_
         list_tuples = "SELECT FROM heap_page_items(get_raw_page('purged', 0)) WHERE lp_len > 0"
         assert connection.execute(list_tuples).rowcount > 0
         connection.execute("SELECT pg_drop_replication_slot('idle')")
+
+
+def test_large_records_at_once_leave_the_reserve_of_the_log(start_cluster):
+    cluster = start_cluster(
+        FAST_STORE,
+        f"--config=log.max_bytes={96 << 20}",
+        "--config=writer.bulk_log_reserve_mib=32",
+        "--config=writer.backpressure_timeout=1s",
+    )
+    cluster.query("SELECT pg_create_physical_replication_slot('idle', true)")
+    # Each message is built before the wait, and only one fits beside the reserve.
+    emit_message = """DO $$ DECLARE message bytea := repeat('x', 36 << 20); BEGIN
+        PERFORM pg_advisory_lock_shared(1), pg_logical_emit_message(false, '', message);
+    EXCEPTION WHEN insufficient_resources THEN END $$"""
+    list_waiters = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+    with ThreadPoolExecutor(4) as pool, cluster.connect() as connection:
+        [(start_lsn,)] = connection.execute("SELECT pg_current_wal_insert_lsn()")
+        connection.execute("SELECT pg_advisory_lock(1)")
+        futures = [pool.submit(cluster.query, emit_message) for _ in range(4)]
+        wait_until(lambda: connection.execute(list_waiters).rowcount == 4, "all sessions wait")
+        connection.execute("SELECT pg_advisory_unlock(1)")
+        for future in futures:
+            future.result()
+        count_messages = f"SELECT div(pg_current_wal_insert_lsn() - '{start_lsn}', 36 << 20)"
+        assert connection.execute(count_messages).fetchall() == [(1,)]

@@ -149,6 +149,7 @@ extern "C-unwind" fn process_interrupts() {
 /// Runs after the transaction's last record, so it must neither wait nor raise an error.
 #[pg_guard]
 extern "C-unwind" fn handle_transaction_event(event: XactEvent::Type, _argument: *mut c_void) {
+    limits::release_admitted_bytes(u64::MAX);
     match event {
         XactEvent::XACT_EVENT_COMMIT | XactEvent::XACT_EVENT_PREPARE => {
             if ffi::has_xid() {

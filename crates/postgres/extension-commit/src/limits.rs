@@ -1,8 +1,9 @@
 //! Derives the LSNs at which writes wait from the progress of storage and the log's free space.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use lakeshared_config::ClusterConfig;
@@ -16,6 +17,11 @@ use crate::shared::{Shared, get_shared};
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// At least 5 s.
 const MAX_FAILED_POLL_COUNT: u32 = 200;
+
+thread_local! {
+    /// This process's part of `admitted_record_bytes`.
+    static ADMITTED_BYTES: Cell<u64> = const { Cell::new(0) };
+}
 
 /// A shard that does not answer keeps its last position, so its lag grows.
 struct ShardProgress {
@@ -111,12 +117,35 @@ pub fn is_write_limit_reached() -> bool {
 
 pub(crate) extern "C" fn has_log_space(record_size: usize) -> bool {
     let positions = get_shared().positions;
-    let start_lsn = match record_size {
+    let limit_lsn = positions.log_limit_lsn.load(Relaxed);
+    match record_size {
         // This avoids the contended lock of the insert position.
-        0 => positions.streamed_lsn.load(Relaxed),
-        _ => get_insert_lsn().0,
-    };
-    start_lsn + record_size as u64 <= positions.log_limit_lsn.load(Relaxed)
+        0 => positions.streamed_lsn.load(Relaxed) <= limit_lsn,
+        _ => {
+            let has_space = admit_record(record_size as u64) <= limit_lsn;
+            if !has_space {
+                release_admitted_bytes(u64::MAX);
+            }
+            has_space
+        }
+    }
+}
+
+/// Returns where a large record can end, if those that other processes have admitted precede it.
+/// `byte_count` counts for later calls until [`release_admitted_bytes`].
+pub(crate) fn admit_record(byte_count: u64) -> u64 {
+    release_admitted_bytes(u64::MAX);
+    ADMITTED_BYTES.set(byte_count);
+    let total_bytes = &get_shared().positions.admitted_record_bytes;
+    let other_bytes = total_bytes.fetch_add(byte_count, SeqCst);
+    get_insert_lsn().0 + other_bytes + byte_count
+}
+
+/// Ends this process's admission, unless it is for more than `max_byte_count`.
+pub(crate) fn release_admitted_bytes(max_byte_count: u64) {
+    if (1..=max_byte_count).contains(&ADMITTED_BYTES.get()) {
+        (get_shared().positions.admitted_record_bytes).fetch_sub(ADMITTED_BYTES.take(), SeqCst);
+    }
 }
 
 pub fn is_shard_unreachable() -> bool {

@@ -31,7 +31,7 @@ impl<T> std::ops::Deref for Padded<T> {
     }
 }
 
-/// Only the streamer's process writes these, except for the last six.
+/// Only the streamer's process writes these, except for the last seven.
 pub(crate) struct Positions {
     /// A log majority holds the WAL through this record boundary, and exactly the commits at or
     /// below it are visible. It passes a commit only while `ProcArrayLock` is held exclusively.
@@ -62,6 +62,8 @@ pub(crate) struct Positions {
     pub(crate) collapsed_buffer_count: Padded<AtomicUsize>,
     /// The processes that wait for the log in a critical section, and can hold a page's lock.
     pub(crate) critical_wait_count: Padded<AtomicU32>,
+    /// The total size of the large records that have passed their check, and are not inserted yet.
+    pub(crate) admitted_record_bytes: Padded<AtomicU64>,
     pub(crate) pacing: Padded<PacingState>,
     pub(crate) prewarm: Padded<PrewarmState>,
     request_flags: Padded<AtomicU32>,

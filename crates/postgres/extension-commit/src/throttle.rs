@@ -18,6 +18,7 @@ use crate::bulk_rate::{
 use crate::cancellation::restore_cancellation;
 use crate::ffi::{can_process_interrupts, exit_if_postmaster_died, has_xid, is_client_backend};
 use crate::lease::{MajorityWait, raise_majority_error, wait_for_writable_log};
+use crate::limits::{admit_record, release_admitted_bytes};
 use crate::outcome::is_committing;
 use crate::scan_pacing::{
     self, are_scan_nodes_lagging, reserve_short_transaction, take_delay_end_time,
@@ -78,6 +79,8 @@ fn get_limit_lsn() -> XLogRecPtr {
 }
 
 pub(crate) extern "C" fn observe_insertion(lsn: XLogRecPtr) {
+    // SAFETY: the variable belongs to this thread.
+    release_admitted_bytes(lsn.saturating_sub(unsafe { pg_sys::ProcLastRecPtr }));
     // An interrupt for the commit record would end the delay after the commit.
     if (lsn > get_limit_lsn() || is_reservation_due()) && !is_committing() {
         // SAFETY: the flag belongs to this thread and its signal handlers.
@@ -95,15 +98,21 @@ pub(crate) extern "C-unwind" fn check_write(message_size: usize) {
     restore_cancellation();
     wait_for_writable_log();
     let positions = get_shared().positions;
-    let get_end_lsn = || match message_size {
-        // This avoids the contended lock of the insert position.
-        0 => positions.streamed_lsn.load(Relaxed),
-        // A message can pass the limit by as much as a short transaction can.
-        _ => get_insert_lsn().0 + (message_size as u64).saturating_sub(BULK_WAL_BYTES),
-    };
     let mut limit_wait = LimitWait::default();
-    while get_end_lsn() > positions.write_limit_lsn.load(Relaxed) {
-        limit_wait.sleep_or_refuse(get_end_lsn());
+    loop {
+        let end_lsn = match message_size as u64 {
+            // This avoids the contended lock of the insert position.
+            0 => positions.streamed_lsn.load(Relaxed),
+            1..=BULK_WAL_BYTES => get_insert_lsn().0,
+            // A message can pass the limit by as much as a short transaction can.
+            byte_count => admit_record(byte_count) - BULK_WAL_BYTES,
+        };
+        if end_lsn <= positions.write_limit_lsn.load(Relaxed) {
+            return;
+        }
+        // A transactional message is checked again without its size, when it gets an XID.
+        release_admitted_bytes(message_size as u64);
+        limit_wait.sleep_or_refuse(end_lsn);
         check_for_interrupts!();
     }
 }
