@@ -32,18 +32,27 @@ are reserved in the log before they are used. Relation files that the final log 
 A client's backend that waits for the lock of such a waiter starts to wait for the log itself, unless it is in a critical section.
 Releasing the waiters as if their WAL were durable was rejected, because a subscription would confirm that position to its publisher.
 
+A second pass closed five more cases. An independent tester (a model) of fault histories found the third and the fourth, and the others came from reading.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A multixact record of an unconfirmed stop reached no log node | The next writer would assign its ID again, so the files were discarded | The stop saves those records, and the next writer logs the missing ones before its checkpoint. They continue the log, because it ends with a prefix of that writer's WAL |
+| A page split waited for the log, in order to evict a page | The streamer could not lock the unlogged page | It writes the page without the lock, unless some process waits for the log in a critical section while it holds a lock. Elsewhere PostgreSQL must tolerate an error, so its pages are valid |
+| A parallel worker waited for the log, or a background worker for a lock | Its leader, or that worker, never waited for the log itself | Both now do |
+| All log nodes restarted during the upload | They renew no lease that they have not granted, and the node reported `Ready` only after a failure | It reports `Ready` whenever its lease is not renewed. Doing so throughout would delay each long switchover by 5 s |
+| SIGTERM during the upload of a restarted node | It exited although a standby waited | It keeps running, as at its first stop |
+
 **Not fixed.**
 
 - The node is down with a pending upload, and another writer starts. That writer cannot tell a stopped node from one that was lost during its upload. If it waits, the loss of a
   machine needs an operator; if it does not, the rows are lost. No record helps, because both cases have the same history up to the node's silence.
-- A multixact record of an unconfirmed stop reaches no log node that votes in the next election. The next writer would assign that ID again, and it can stand for a committed update.
-  The tables are then empty, and the writer logs why.
-- During an unconfirmed stop, a backend is blocked while it has locked an unlogged page exclusively, or a background worker waits for a lightweight lock.
-  Neither occurred in 26 stops under load, and there is no test. The process could be in the middle of a change, so the stop ends at its deadline, as a crash.
+  The stop could instead log that it leaves its files behind, and later writers could refuse to start without them. That stops all tables until an operator acts, and still gives no rows to
+  a writer that cannot reach that disk. Sending the files through the log would, but its disks are what fills while the object store is down. Neither was built.
 
 **Cost.** A stop reads the unlogged relations twice. During an outage of the object store, SIGTERM does not end a writer that has unlogged relations and a standby.
 If only that node cannot upload after its shutdown, no writer serves until it can, or is killed. A resignation for lack of storage takes as long as a switchover.
 A stop without a log majority lasts half of its timeout, and loses the statistics. A writer's first campaign waits for one exchange of statuses, and a start after a crash lists `writer/` once.
+A stopping writer that reaches only a minority of log nodes keeps its standby waiting until it has uploaded. Files whose multixacts the log lacked stay in the bucket until a later start.
 None of these was measured.
 
-**Test.** `tests/test_interrupted_stops.py`, whose expected failures show the first two open cases, and `only_a_writer_that_lacks_storage_resigns_by_a_clean_stop` in the lease's simulation.
+**Test.** `tests/test_interrupted_stops.py`, whose expected failure shows the open case, and `only_a_writer_that_lacks_storage_resigns_by_a_clean_stop` in the lease's simulation.

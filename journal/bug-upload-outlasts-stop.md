@@ -15,5 +15,6 @@ is harmless, because saved files are valid only while the log ends at their LSN.
 
 **Test.** `test_stalled_upload_ends_at_the_shutdown_timeout` in `tests/test_clean_stop.py`.
 
-**Open.** A standby announces no exit, so its last status counts for 10 s. If the store and all log nodes fail within that time, a stopping writer cannot tell a stopped standby from a partition,
-and waits until one of them returns. An independent tester (a model) of stops found it. No row was lost, and it has no test.
+**A later hang.** An independent tester (a model) of stops stopped a standby, and within 10 s the store, all log nodes and the writer, which then never exited. It could not tell the
+standby's exit from a partition. A standby now reports the status `Exiting` for its last 0.5 s, which needs version 4 of the log's protocol. Statuses carry no names, so it counts only if
+there was one standby. After a killed standby, the writer must still wait, because its exit could lose the rows. `test_writer_exits_during_an_outage_if_its_standby_has_just_stopped` shows the fix.

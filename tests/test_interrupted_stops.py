@@ -413,6 +413,62 @@ def test_writer_that_reaches_no_log_node_still_waits_for_its_upload(start_cluste
     assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
 
 
+def test_standby_waits_for_an_upload_during_which_all_log_nodes_restart(start_cluster):
+    cluster = start_with_standby(start_cluster, "--config=log.lease=4s")
+    cluster.run_local_command("stop", "writer1")
+    is_uploading, is_upload_allowed = threading.Event(), threading.Event()
+
+    def refuse_saved_parts(request):
+        if request.method == "PUT" and "/writer/" in request.path and request.path.endswith("/0"):
+            is_uploading.set()
+            return is_upload_allowed.is_set()
+        return True
+
+    with ExitStack() as stack:
+        config_path, _ = stack.enter_context(record_store_requests(cluster, refuse_saved_parts))
+        writer = stack.enter_context(cluster.run_node_process("writer1", config_path))
+        query_when_available(cluster, "SELECT pg_current_xact_id()")
+        cluster.start_node("writer2")
+        wait_for_standby(cluster, "writer2")
+        writer.terminate()
+        wait_until(is_uploading.is_set, "writer1 uploads")
+        cluster.kill_nodes(*LOG_NAMES)
+        for name in LOG_NAMES:
+            cluster.start_node(name)
+        # The standby would be elected once log.lease has passed.
+        time.sleep(7)
+        is_upload_allowed.set()
+        assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
+        writer.wait(timeout=120)
+
+
+def test_writer_exits_during_an_outage_if_its_standby_has_just_stopped(start_cluster):
+    cluster = start_with_standby(start_cluster, "--config=writer.shutdown_timeout=14s")
+
+    def announce_stop():
+        """Load can delay the standby's last status until it has exited."""
+        # The status of its previous process must expire, or it counts as a second standby.
+        time.sleep(2)
+        log_offsets = {name: len(cluster.read_log(name)) for name in ["writer1", "writer2"]}
+        cluster.start_node("writer2")
+        wait_for_message(cluster, "writer2", "campaigning", log_offsets["writer2"])
+        cluster.run_local_command("stop", "writer2")
+        return "the standby has stopped" in cluster.read_log("writer1")[log_offsets["writer1"] :]
+
+    wait_until(announce_stop, "writer1 has learned of the stop")
+    cluster.kill_nodes(*LOG_NAMES)
+    cluster.set_store_faults(block_uploads=True)
+    writer_pid = cluster.get_node("writer1").pid
+    has_exited = watch_processes([writer_pid])
+    os.kill(writer_pid, signal.SIGTERM)
+    wait_until(has_exited, "writer1 has exited")
+    wait_until(lambda: cluster.get_node("writer1").pid is None, "the lock of writer1 is free")
+    cluster.set_store_faults()
+    for name in [*LOG_NAMES, "writer1"]:
+        cluster.start_node(name)
+    assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
+
+
 def stop_both_writers_during_store_outage(start_cluster):
     cluster = start_with_standby(start_cluster, "--config=writer.shutdown_timeout=15s")
     cluster.query("DROP TABLE sessions")
@@ -421,13 +477,19 @@ def stop_both_writers_during_store_outage(start_cluster):
     return cluster
 
 
-def test_standby_waits_for_the_upload_of_a_restarted_writer(start_cluster):
+@pytest.mark.parametrize("is_stopped_again", [False, True])
+def test_standby_waits_for_the_upload_of_a_restarted_writer(start_cluster, is_stopped_again):
     cluster = stop_both_writers_during_store_outage(start_cluster)
     log_offset = len(cluster.read_log("writer1"))
     cluster.start_node("writer1")
     wait_for_message(cluster, "writer1", "other writers wait", log_offset)
     cluster.start_node("writer2")
     wait_for_standby(cluster, "writer2")
+    if is_stopped_again:
+        # The writer learns of the standby within a few exchanges of statuses.
+        time.sleep(3)
+        os.kill(cluster.get_node("writer1").pid, signal.SIGTERM)
+        wait_for_message(cluster, "writer1", "postponing the exit", log_offset)
     cluster.set_store_faults()
     assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
 

@@ -154,6 +154,13 @@ impl Leadership {
         self.shared.renewer.set_deadline(deadline);
     }
 
+    /// Returns whether a majority has accepted a renewal within half of `log.lease`.
+    pub fn has_recent_renewal(&self) -> bool {
+        let min_expiry = read_boot_clock() + self.config.log.lease / 2;
+        (self.shared.renewer.get_grants())
+            .is_some_and(|grants| grants.compute_lease_expiry() > min_expiry)
+    }
+
     /// Returns the socket for [`crate::Proposer::connect_launcher`].
     pub fn open_link(&self) -> io::Result<UnixStream> {
         let (own_end, other_end) = UnixStream::pair()?;

@@ -16,7 +16,7 @@ use crate::LogNode;
 pub const LOG_SERVICE: Service = Service {
     name: "log",
     min_version: 3,
-    version: 3,
+    version: 4,
 };
 
 /// A log node sends a subscriber something at least this often, or once in its `min_interval`.

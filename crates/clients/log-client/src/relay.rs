@@ -24,12 +24,24 @@ pub trait RelayedValue: Clone + Send + Serialize + DeserializeOwned + 'static {
     const INTERVAL: Duration;
     /// Both a log node and its client discard what they received longer ago than this.
     const LIFETIME: Duration;
+
+    /// Returns the value that a peer of `protocol_version` gets in place of this one.
+    fn convert_to_version(self, _protocol_version: u32) -> Self {
+        self
+    }
 }
 
 impl RelayedValue for WriterStatus {
     const PURPOSE: Purpose = Purpose::ExchangeStatuses;
     const INTERVAL: Duration = Duration::from_millis(200);
     const LIFETIME: Duration = Duration::from_secs(1);
+
+    fn convert_to_version(self, protocol_version: u32) -> Self {
+        match self {
+            WriterStatus::Exiting if protocol_version < 4 => WriterStatus::Idle,
+            status => status,
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -98,7 +110,9 @@ impl<T: RelayedValue> Relay<T> {
             self.0.lock().insert_value(sender_id, value);
             let mut values = self.0.lock().copy_values(T::LIFETIME);
             values.remove(&sender_id);
-            connection.sender.send(&Vec::from_iter(values.values()))?;
+            let version = connection.get_protocol_version();
+            let values = (values.into_values()).map(|value| value.convert_to_version(version));
+            connection.sender.send(&Vec::from_iter(values))?;
         }
     }
 }
@@ -177,6 +191,7 @@ impl<T: RelayedValue> Shared<T> {
                 }
             };
             let value = self.own_value.lock().clone();
+            let value = value.convert_to_version(connection.get_protocol_version());
             connection.sender.send(&(self.sender_id, value))?;
             let values = connection.receiver.receive_within(REPLY_TIMEOUT)?;
             self.peer_values

@@ -56,6 +56,8 @@ pub enum WriterStatus {
     Healthy,
     /// The holder of the lease asks for a successor.
     Impaired,
+    /// A standby's process is about to exit.
+    Exiting,
 }
 
 impl WriterStatus {
@@ -197,7 +199,7 @@ impl LeaseOwner {
     pub fn run_step(&mut self, observation: &Observation<'_>, now: Duration) -> Decision {
         let previous_time = std::mem::replace(&mut self.step_time, now);
         let step_duration = now.saturating_sub(previous_time).min(MAX_STEP_DURATION);
-        let decision = match observation.phase {
+        let mut decision = match observation.phase {
             Phase::Standby => self.decide_as_standby(observation, now, step_duration),
             _ if self.term.is_abandoned => self.term.build_final_decision(false),
             Phase::Stopping { deadline } => {
@@ -212,6 +214,9 @@ impl LeaseOwner {
                 self.decide_as_holder(observation, now, step_duration)
             }
         };
+        if observation.has_upload_priority && decision.status == WriterStatus::Idle {
+            decision.status = WriterStatus::Ready;
+        }
         let has_healthy_writer = decision.status == WriterStatus::Healthy
             || observation.peer_statuses.contains(&WriterStatus::Healthy);
         if self
@@ -256,7 +261,7 @@ impl LeaseOwner {
         Decision {
             delays_campaign: has_just_resigned || now < self.deferral_end_time || waits_for_upload,
             checks_readiness,
-            status: match is_ready || observation.has_upload_priority {
+            status: match is_ready {
                 true => WriterStatus::Ready,
                 false => WriterStatus::Idle,
             },

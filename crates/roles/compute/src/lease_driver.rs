@@ -23,6 +23,8 @@ const CAMPAIGN_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A standby still counts for this long after its last status, which load can delay.
 const STANDBY_LIFETIME: Duration = Duration::from_secs(10);
+/// A standby's exit waits this long, so that its last status reaches the writer.
+const EXIT_DELAY: Duration = Duration::from_millis(500);
 /// A test write that takes this long impairs a writer.
 const WRITER_DISK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Shorter, so that a standby on an equally busy disk is not ready.
@@ -52,6 +54,11 @@ struct State {
     peer_time: Option<Duration>,
     /// Like `peer_time`, but it does not expire while no log node answers.
     possible_peer_time: Option<Duration>,
+    /// When a log node last had the statuses of several other writer nodes, which it does not name.
+    multiple_peers_time: Option<Duration>,
+    /// Set if the only other writer node has announced its exit.
+    has_peer_exited: bool,
+    is_exiting: bool,
     /// Zero once a log node has sent the statuses of the other writer nodes.
     first_campaign_time: Duration,
     has_upload_priority: bool,
@@ -80,6 +87,9 @@ impl LeaseDriver {
                 campaign_time: Duration::ZERO,
                 peer_time: None,
                 possible_peer_time: None,
+                multiple_peers_time: None,
+                has_peer_exited: false,
+                is_exiting: false,
                 first_campaign_time: read_boot_clock() + FIRST_STATUS_TIMEOUT,
                 has_upload_priority: has_pending_upload(node),
                 decision: Decision::default(),
@@ -112,9 +122,23 @@ impl LeaseDriver {
         self.state.lock().has_upload_priority
     }
 
-    /// Returns true also if a standby ran when the last log node stopped answering.
+    /// Returns true also if a standby ran when the last log node stopped answering, or if the first
+    /// answer is still due.
     pub(crate) fn can_have_standby(&self) -> bool {
-        is_recent(self.state.lock().possible_peer_time)
+        let state = self.state.lock();
+        is_recent(state.possible_peer_time) || read_boot_clock() < state.first_campaign_time
+    }
+
+    /// Tells the holder of the lease that this standby is not merely cut off.
+    pub(crate) fn announce_exit(&self) {
+        let mut state = self.state.lock();
+        let statuses = state.exchange.copy_peer_values().into_values();
+        if statuses.flatten().any(WriterStatus::holds_term) {
+            state.is_exiting = true;
+            self.run_step(&mut state);
+            drop(state);
+            std::thread::sleep(EXIT_DELAY);
+        }
     }
 
     /// Takes over a term that the node has just won.
@@ -163,10 +187,29 @@ impl LeaseDriver {
         let statuses_by_log_node = state.exchange.copy_peer_values();
         if !statuses_by_log_node.is_empty() {
             state.first_campaign_time = Duration::ZERO;
-        } else if is_recent(state.possible_peer_time) {
+        } else if is_recent(state.possible_peer_time) && !state.has_peer_exited {
             state.possible_peer_time = Some(now);
         }
+        if statuses_by_log_node
+            .values()
+            .any(|statuses| statuses.len() > 1)
+        {
+            state.multiple_peers_time = Some(now);
+        }
         let peer_statuses = Vec::from_iter(statuses_by_log_node.into_values().flatten());
+        if !peer_statuses.is_empty() {
+            let has_exited = !is_recent(state.multiple_peers_time)
+                && peer_statuses
+                    .iter()
+                    .all(|&status| status == WriterStatus::Exiting);
+            if has_exited && !state.has_peer_exited {
+                tracing::info!("the standby has stopped");
+            }
+            state.has_peer_exited = has_exited;
+        }
+        // While the lease holds the others off, their campaigns need no further delay.
+        let has_lease = leadership.is_some_and(|term| term.has_recent_renewal())
+            && !state.decision.abandons_term();
         state.has_upload_priority &= !peer_statuses.iter().any(|status| status.holds_term());
         let observation = Observation {
             phase: state.phase,
@@ -176,7 +219,9 @@ impl LeaseDriver {
             is_ready: check_result == Some(true)
                 && now < state.campaign_time + CAMPAIGN_POLL_TIMEOUT
                 && !self.has_any_disk_failed(STANDBY_DISK_TIMEOUT),
-            has_upload_priority: state.has_upload_priority && !self.disk_probe.has_disk_failed(),
+            has_upload_priority: state.has_upload_priority
+                && !has_lease
+                && !self.disk_probe.has_disk_failed(),
             peer_statuses: &peer_statuses,
         };
         if !observation.peer_statuses.is_empty() {
@@ -196,9 +241,12 @@ impl LeaseDriver {
                 tracing::info!("other writers wait until unlogged relations are uploaded");
             }
             WriterStatus::Ready => tracing::info!("ready to replace the writer"),
-            WriterStatus::Idle | WriterStatus::Healthy => {}
+            WriterStatus::Idle | WriterStatus::Healthy | WriterStatus::Exiting => {}
         }
-        state.exchange.set_value(decision.status);
+        state.exchange.set_value(match state.is_exiting {
+            true => WriterStatus::Exiting,
+            false => decision.status,
+        });
         if let Err(error) = state.exchange.update_threads() {
             tracing::warn!(%error, "cannot publish the writer's status");
         }

@@ -89,6 +89,9 @@ pub fn run_node(
         .or_else(|error| supervisor.wait_for_disk_space(error))?
         == Outcome::Restart
     {}
+    if let Some(driver) = &supervisor.lease_driver {
+        driver.announce_exit();
+    }
     tracing::info!("stopped");
     Ok(())
 }
@@ -117,9 +120,8 @@ struct Supervisor<'a> {
 impl Supervisor<'_> {
     fn run_server(&self) -> anyhow::Result<Outcome> {
         if has_pending_upload(self.node) {
-            let path = self.data_directory.clone();
-            let upload = self.run_on_thread(move |node| finish_pending_upload(node, &path))?;
-            if upload.is_none() {
+            self.upload_while_needed()?;
+            if self.is_stop_requested()? {
                 return Ok(Outcome::Stop);
             }
         }
@@ -255,7 +257,9 @@ impl Supervisor<'_> {
             clean_stop::publish_log_end(&self.node.config, &leadership, &self.data_directory);
         }
         if self.is_stop_requested()? {
-            self.upload_while_standby_waits();
+            if self.is_upload_awaited() {
+                self.upload_while_needed()?;
+            }
             return Ok(Outcome::Stop);
         }
         let Some(status) = exit_status.filter(|_| !has_resigned) else {
@@ -362,22 +366,28 @@ impl Supervisor<'_> {
         false
     }
 
-    /// A standby would start with empty unlogged relations as soon as this node has exited. The
-    /// process must exit afterwards, because the upload can still be running.
-    fn upload_while_standby_waits(&self) {
-        let driver = self.lease_driver.as_ref();
-        let is_awaited = || {
-            driver.is_some_and(|driver| driver.has_upload_priority() && driver.can_have_standby())
-        };
-        if !is_awaited() {
-            return;
-        }
-        tracing::warn!("postponing the exit until unlogged relations are uploaded");
+    /// Returns whether a standby would start with empty unlogged relations once this node has exited.
+    fn is_upload_awaited(&self) -> bool {
+        (self.lease_driver.as_ref())
+            .is_some_and(|driver| driver.has_upload_priority() && driver.can_have_standby())
+    }
+
+    /// Returns early if the node must stop and no standby waits. The process must then exit, because
+    /// the upload is still running.
+    fn upload_while_needed(&self) -> anyhow::Result<()> {
         let (node, path) = (self.node.clone(), self.data_directory.clone());
         let upload = std::thread::spawn(move || finish_pending_upload(&node, &path));
-        while !upload.is_finished() && is_awaited() {
+        self.wait_until(|| Ok(upload.is_finished().then_some(())))?;
+        if !upload.is_finished() && self.is_upload_awaited() {
+            tracing::warn!("postponing the exit until unlogged relations are uploaded");
+        }
+        while !upload.is_finished() {
+            if !self.is_upload_awaited() {
+                return Ok(());
+            }
             std::thread::sleep(POLL_INTERVAL);
         }
+        upload.join().expect("a panic aborts the process")
     }
 
     /// Statistics alone do not justify a later failover.
@@ -403,6 +413,12 @@ impl Supervisor<'_> {
             start_time + timeout
         };
         set_deadline();
+        if let Some(driver) = &self.lease_driver {
+            // Log nodes that restart meanwhile do not renew the lease.
+            driver.set_upload_priority(
+                !has_resigned && clean_stop::can_have_unlogged_relations(path),
+            );
+        }
         while server.get_exit_status()?.is_none() {
             let delays_failover = has_resigned
                 && start_time.elapsed() > RESIGNATION_TIMEOUT
