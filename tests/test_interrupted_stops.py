@@ -486,8 +486,7 @@ def test_standby_waits_for_the_upload_of_a_restarted_writer(start_cluster, is_st
     cluster.start_node("writer2")
     wait_for_standby(cluster, "writer2")
     if is_stopped_again:
-        # The writer learns of the standby within a few exchanges of statuses.
-        time.sleep(3)
+        wait_for_message(cluster, "writer1", "another writer node is running", log_offset)
         os.kill(cluster.get_node("writer1").pid, signal.SIGTERM)
         wait_for_message(cluster, "writer1", "postponing the exit", log_offset)
     cluster.set_store_faults()

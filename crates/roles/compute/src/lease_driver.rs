@@ -225,6 +225,9 @@ impl LeaseDriver {
             peer_statuses: &peer_statuses,
         };
         if !observation.peer_statuses.is_empty() {
+            if !is_recent(state.peer_time) {
+                tracing::info!("another writer node is running");
+            }
             (state.peer_time, state.possible_peer_time) = (Some(now), Some(now));
         }
         let decision = state.owner.run_step(&observation, now);
