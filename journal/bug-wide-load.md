@@ -20,12 +20,16 @@ The first version kept delaying a transaction while another session waited for i
 while a restarted node caught up. The delay now yields to lock waits, and that script's longest update took 0.9 s.
 
 That version yielded to a wait for any table or advisory lock, whoever held it. A second tester's idle waiter for an advisory lock made a scan after a load take 17.6 s instead of 0.8 s.
-Now only a wait that conflicts with one of the backend's own locks counts, for both rates. A load that does block a session, or that dozens of sessions share, could still make
-scans time out. So from a third of `scan.freshness_timeout` on, the yield ends after a sixth of it, and transactions above 4 KiB lose most of their session's allowance.
+Now only a wait that conflicts with one of the backend's own locks counts, for both rates. A load that does block a session could still make
+scans time out. So at a lag of a third of `scan.freshness_timeout`, a transaction's yield ends after a sixth of it.
+
+For loads from dozens of sessions, bytes beyond 4 KiB of a short transaction counted 16 times toward its session's allowance at that lag. This paced 48 sessions, but a third tester's unrelated
+commits of 60 KB then took 3.5 s instead of 0.07 s, so it was undone.
 
 **Cost.** Such a load runs at the scan nodes' speed. A scan node that stops while it lags delays batches for up to one more second, and one that is cut off from the log for up to two.
 At the default timeout, a session that is blocked for over 5 s while scan nodes are 10 s behind waits longer, because the batch then runs at their speed.
-Sessions whose transactions have at most 4 KiB keep 256 KiB/s each, so enough of them can still outrun the nodes. The writer cannot tell them from the payments that scans must not slow. The scan protocol has version 9, and older nodes slow nothing.
+Sessions of short transactions keep 256 KiB/s each, so enough of them can still outrun the nodes. So can many loaders that block one another in transactions of under 5 s.
+The writer cannot tell either from an application, which scans must not slow. Both have expected failures. The scan protocol has version 9, and older nodes slow nothing.
 
 **Test.** `tests/test_scan_pacing.py`. It replaces an expected failure that compared the CPU times of the node and the writer, which assumed the first option.
 Its wide loads only show that pacing works for such rows: without it, the applied share was 0.29 to 0.72, on both sides of their threshold. The other tests limit the scan node's link to a fifth of the load's rate.

@@ -138,23 +138,50 @@ def wait_until_load_is_paced(cluster, timeout=60):
     wait_until(has_paced_interval, "the load has about the rate of the scan node", timeout)
 
 
-@pytest.mark.parametrize(
-    ("message_bytes", "session_count"),
-    [
-        (64 << 10, 1),
-        (32 << 10, 48),
-        pytest.param(
-            4000,
-            48,
-            marks=pytest.mark.xfail(reason="each session keeps 256 KiB/s", raises=TimeoutError),
-        ),
-    ],
-)
-def test_short_transactions_are_paced(start_cluster, message_bytes, session_count):
+def start_blocking_loads(cluster, stack):
+    """Each transaction holds one row's lock for a quarter of a second, and writes 5 MiB."""
+    sql = f"""DO $$ BEGIN LOOP {UPDATE_LOAN}; FOR number IN 1..20 LOOP
+        PERFORM pg_logical_emit_message(true, '', repeat('x', 256 << 10)), pg_sleep(0.0125);
+    END LOOP; COMMIT; END LOOP; END $$"""
+    for connection in [open_session(cluster, stack) for _ in range(24)]:
+        connection.pgconn.send_query(sql.encode())
+
+
+def test_short_transactions_of_one_session_are_paced(start_cluster):
     with start_with_slow_link(start_cluster, "6s") as cluster, ExitStack() as stack:
-        for connection in [open_session(cluster, stack) for _ in range(session_count)]:
-            start_load(connection, message_bytes, session_count, commits_each_message=True)
-        wait_until_load_is_paced(cluster, timeout=60 if message_bytes > 4096 else 10)
+        start_load(open_session(cluster, stack), 64 << 10, commits_each_message=True)
+        wait_until_load_is_paced(cluster)
+
+
+@pytest.mark.xfail(reason="each session keeps 256 KiB/s", raises=TimeoutError, strict=False)
+def test_short_transactions_of_many_sessions_are_paced(start_cluster):
+    with start_with_slow_link(start_cluster, "6s") as cluster, ExitStack() as stack:
+        for connection in [open_session(cluster, stack) for _ in range(48)]:
+            start_load(connection, 32 << 10, session_count=48, commits_each_message=True)
+        wait_until_load_is_paced(cluster, timeout=10)
+
+
+@pytest.mark.xfail(reason="each yields to the others' waits", raises=TimeoutError, strict=False)
+def test_loads_that_block_one_another_are_paced(start_cluster):
+    with start_with_slow_link(start_cluster, "6s") as cluster, ExitStack() as stack:
+        start_blocking_loads(cluster, stack)
+        wait_until_load_is_paced(cluster, timeout=10)
+
+
+def test_session_within_its_allowance_is_not_delayed_beside_loads(start_cluster):
+    with start_with_slow_link(start_cluster, "6s") as cluster, ExitStack() as stack:
+        session, observer = open_session(cluster, stack), open_session(cluster, stack)
+        # It commits 200 KiB a second.
+        start_load(session, 64 << 10, session_count=100, commits_each_message=True)
+        end_lsn = get_insert_lsn(cluster) + 6 * LINK_BYTES_PER_SECOND
+        start_blocking_loads(cluster, stack)
+
+        def check_session():
+            sql = "SELECT wait_event FROM pg_stat_activity WHERE pid = %s"
+            assert observer.execute(sql, [session.info.backend_pid]).fetchone() != ("WalThrottle",)
+            return get_applied_lsn(cluster) > end_lsn
+
+        wait_until(check_session, "the scan node has lagged for several seconds")
 
 
 def test_load_is_paced_while_sessions_wait_for_the_locks_of_another(start_cluster):
@@ -183,8 +210,9 @@ def test_load_that_blocks_a_session_is_not_paced_at_a_harmless_lag(start_cluster
     with start_with_slow_link(start_cluster, "1h") as cluster, ExitStack() as stack:
         loader = open_session(cluster, stack)
         loader.execute(f"BEGIN; {UPDATE_LOAN}; SELECT pg_advisory_lock(1)")
-        start_lock_wait(cluster, stack, sql)
         start_load(loader)
+        wait_for_wait_event(open_session(cluster, stack), loader.info.backend_pid, "WalThrottle")
+        start_lock_wait(cluster, stack, sql)
         wait_until(
             lambda: get_insert_lsn(cluster) - get_applied_lsn(cluster) > 12 * LINK_BYTES_PER_SECOND,
             "the load is far ahead of the scan node",

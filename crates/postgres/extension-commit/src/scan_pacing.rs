@@ -28,10 +28,6 @@ const FRESHNESS_TIMEOUT_DIVISOR: u32 = 6;
 const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
 /// The lag is critical while a shard needs this part of `scan.freshness_timeout` to catch up.
 const CRITICAL_LAG_DIVISOR: u32 = 3;
-/// During a critical lag, each byte of a short transaction beyond this size
-const SMALL_TRANSACTION_BYTES: u64 = 4 << 10;
-/// counts this many times toward its backend's `MIN_BYTES_PER_SECOND`.
-const CRITICAL_BYTE_WEIGHT: u64 = 16;
 /// Bounds each delay, between rows or after a commit.
 const MAX_DELAY: Duration = Duration::from_secs(5);
 
@@ -146,19 +142,15 @@ pub(crate) fn reserve_batch_bytes(byte_count: u64, now: Duration) {
 }
 
 /// Takes the WAL of a committed transaction that is no batch from the rate, unless the backend is
-/// within `MIN_BYTES_PER_SECOND`. Only a critical lag can hold it below that.
+/// within `MIN_BYTES_PER_SECOND`. The delay never holds it below that.
 pub(crate) fn reserve_short_transaction(byte_count: u64) {
     if !is_unexpired(&get_state().short_expiration_time) {
         return;
     }
     let now = read_boot_clock();
     let start_time = (ALLOWANCE_END_TIME.get()).clamp(now.saturating_sub(MAX_BURST_DURATION), now);
-    let extra_bytes = match is_lag_critical() {
-        true => byte_count.saturating_sub(SMALL_TRANSACTION_BYTES) * (CRITICAL_BYTE_WEIGHT - 1),
-        false => 0,
-    };
-    let end_time = start_time
-        + Duration::from_secs_f64((byte_count + extra_bytes) as f64 / MIN_BYTES_PER_SECOND as f64);
+    let end_time =
+        start_time + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND as f64);
     ALLOWANCE_END_TIME.set(end_time);
     if end_time > now {
         DELAY_END_TIME.set(Some(
