@@ -18,7 +18,7 @@ followers along a chain of shards, which loads nothing.
 
 Pages and rows are a function of committed WAL, and manifests fence their owner. So the placement
 affects only availability: a client with an old one is refused, never misled. That is why it can be
-polled, with no acknowledgements. The command that makes a change drives its three steps, each a
+polled, and only the last step [asks the servers](bug-stale-server-placement.md) which one they have. The command that makes a change drives its three steps, each a
 conditional PUT, and the cluster is usable after each. A controller inside some node would have
 resumed an interrupted change by itself, at the price of electing that node.
 

@@ -1,5 +1,6 @@
-//! The read-only setting through which a server tells health checks why it is degraded.
+//! The read-only settings through which a server tells health checks its state.
 
+use std::cell::RefCell;
 use std::ffi::{CString, c_char};
 use std::sync::OnceLock;
 
@@ -11,10 +12,11 @@ use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 static NODE: OnceLock<&'static NodeContext> = OnceLock::new();
 /// PostgreSQL needs a variable, but shows the result of `show_problem`.
 static PROBLEM: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
+static PLACEMENT_GENERATION: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 
 pub fn define_setting(node: &'static NodeContext) {
     NODE.get_or_init(|| node);
-    // SAFETY: the hook returns static strings.
+    // SAFETY: each hook's result stays valid until its next call.
     unsafe {
         GucRegistry::define_string_guc_with_hooks(
             c"lakeshared.health_problem",
@@ -27,7 +29,27 @@ pub fn define_setting(node: &'static NodeContext) {
             None,
             Some(show_problem),
         );
+        GucRegistry::define_string_guc_with_hooks(
+            c"lakeshared.placement_generation",
+            c"Shows the generation of the newest placement that this server has read.",
+            c"",
+            &PLACEMENT_GENERATION,
+            GucContext::Internal,
+            GucFlags::DISALLOW_IN_FILE,
+            None,
+            None,
+            Some(show_placement_generation),
+        );
     }
+}
+
+#[pg_guard]
+extern "C-unwind" fn show_placement_generation() -> *const c_char {
+    thread_local!(static TEXT: RefCell<CString> = RefCell::default());
+    let node = NODE.get().expect("define_setting has run");
+    let generation = node.config.get_placement().get_generation();
+    TEXT.set(CString::new(generation.to_string()).expect("a number has no NUL"));
+    TEXT.with_borrow(|text| text.as_ptr())
 }
 
 #[pg_guard]

@@ -4,7 +4,7 @@
 //! each. So a repeated command can continue an interrupted change, and of two
 //! different concurrent changes only one proceeds.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
@@ -253,7 +253,10 @@ impl Change<'_> {
         self.apply_step(Placement::finish_change)
     }
 
+    /// Also waits for each server that answers and has not read the current placement.
     pub(crate) fn wait_for_earlier_scans(&self, timeout: Duration) {
+        let generation = self.config.get_placement().get_generation();
+        let mut reported_names = HashSet::new();
         std::thread::sleep(PROPAGATION_TIME);
         let start_time = Instant::now();
         let mut answer_times = HashMap::new();
@@ -272,6 +275,17 @@ impl Change<'_> {
                         || answer_time.elapsed() < UNRESPONSIVE_NODE_TIMEOUT)
                         && !self.get_plan().lost_names.contains(&report.name)
                         && !self.is_node_stopped(&report.name);
+                } else if let NodeState::Server(server) = &report.state
+                    && (server.placement_generation).is_some_and(|known| known < generation)
+                {
+                    // It still sends its requests to the previous followers.
+                    has_earlier_scan = true;
+                    if reported_names.insert(report.name.clone()) {
+                        self.report_progress(&format!(
+                            "Waiting for {} to read the placement from the object store",
+                            report.name
+                        ));
+                    }
                 }
             }
             if !has_earlier_scan || self.can_skip_drain() {

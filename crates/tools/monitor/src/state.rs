@@ -25,6 +25,7 @@ const SERVER_STATUS_QUERY: &str = "
     SELECT json_build_object(
         'visible_lsn', current_setting('lakeshared.snapshot_lsn')::pg_lsn - '0/0',
         'problem', nullif(current_setting('lakeshared.health_problem'), ''),
+        'placement_generation', current_setting('lakeshared.placement_generation', true)::bigint,
         'connection_count', sum(numbackends),
         'max_connection_count', current_setting('max_connections')::int,
         'commit_count', sum(xact_commit),
@@ -40,6 +41,8 @@ pub struct ServerStatus {
     pub visible_lsn: Lsn,
     /// Why the server cannot do all of its work.
     pub problem: Option<String>,
+    /// An earlier release does not report it.
+    pub placement_generation: Option<u64>,
     pub connection_count: u64,
     pub max_connection_count: u64,
     pub commit_count: u64,
