@@ -1,5 +1,6 @@
 """Compares the pages in the writer's buffers with those that storage rebuilds from the WAL."""
 
+import json
 import struct
 
 from harness.cluster import Cluster, Connection, parse_lsn, wait_until
@@ -112,3 +113,8 @@ def list_pages_changed_by_eviction(cluster: Cluster, dbname: str) -> list[str]:
             positions = [index for index in range(PAGE_SIZE) if actual[index] != expected[index]]
             differences.append(f"{name} ({access_method}), block {block}, bytes {positions[:8]}")
     return differences
+
+
+def get_disk_cache_statistic(cluster: Cluster, name: str) -> int:
+    [(text,)] = cluster.query("SHOW lakeshared.disk_cache_statistics")
+    return int(json.loads(text)[name])

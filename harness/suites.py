@@ -32,6 +32,8 @@ TINY_CACHES = [
     "--set=lakeshared.written_lsn_slots=4096",
 ]
 CACHE_OPTIONS = {"default": [], "tiny_caches": TINY_CACHES}
+# The disk cache has its default size. It receives pages only once shared buffers are full.
+DISK_CACHE_OPTIONS = [*TINY_CACHES, "--set=lakeshared.disk_cache_size=-1"]
 
 
 @contextmanager

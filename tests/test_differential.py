@@ -19,8 +19,11 @@ from harness.differential.runner import (
     is_possible_one_sided_error,
     matches_other_row_plan,
 )
+from harness.pages import get_disk_cache_statistic
+from harness.suites import DISK_CACHE_OPTIONS
 
 ROUND_COUNT = 36
+DISK_CACHE_ROUND_COUNT = 4
 FIRST_SEED = 1
 CLUSTER_COUNT = len(CLUSTER_OPTIONS)
 # The least fraction of all queries that must test each feature.
@@ -54,6 +57,15 @@ def test_random_queries_match_the_page_path(start_cluster):
     assert not total.differences, f"{len(total.differences)} differences:\n{shortest_differences}"
     for kind, min_fraction in MIN_FRACTIONS.items():
         assert total.counts[kind] >= min_fraction * total.counts["queries"], kind
+
+
+def test_random_queries_match_pages_from_the_disk_cache(start_cluster):
+    cluster = start_cluster("--config=log.lease=20s", *DISK_CACHE_OPTIONS)
+    report = Report()
+    for seed in range(FIRST_SEED, FIRST_SEED + DISK_CACHE_ROUND_COUNT):
+        Round(cluster, seed, report).run()
+    assert not report.differences, "\n".join(sorted(report.differences, key=len)[:10])
+    assert get_disk_cache_statistic(cluster, "hits") > 0
 
 
 def generate_large_join(rng):

@@ -5,9 +5,10 @@ import re
 import pytest
 
 from harness.cluster import run_program
-from harness.pages import list_pages_changed_by_eviction, stop_autovacuum
+from harness.pages import get_disk_cache_statistic, list_pages_changed_by_eviction, stop_autovacuum
 from harness.suites import (
     CACHE_OPTIONS,
+    DISK_CACHE_OPTIONS,
     ISOLATION_DRIVER,
     REGRESSION_DRIVER,
     check_databases,
@@ -17,7 +18,8 @@ from harness.suites import (
     split_differences,
 )
 
-CACHE_SIZES = pytest.mark.parametrize("options", CACHE_OPTIONS.values(), ids=CACHE_OPTIONS)
+SUITE_OPTIONS = CACHE_OPTIONS | {"disk_cache": DISK_CACHE_OPTIONS}
+CACHE_SIZES = pytest.mark.parametrize("options", SUITE_OPTIONS.values(), ids=SUITE_OPTIONS)
 
 
 def run_schedule(cluster, driver, directory, schedule):
@@ -47,6 +49,7 @@ def dump_rows(cluster):
 def test_regression_suite(start_cluster, regression_directory, options):
     cluster = start_cluster("--set=max_prepared_transactions=10", *options)
     assert run_schedule(cluster, REGRESSION_DRIVER, regression_directory, "parallel_schedule") == {}
+    assert (get_disk_cache_statistic(cluster, "hits") > 0) == (options == DISK_CACHE_OPTIONS)
 
     if not options:
         # These buffers still hold the pages as PostgreSQL changed them.
@@ -67,6 +70,7 @@ def test_isolation_suite(start_cluster, options):
     cluster = start_cluster("--set=max_prepared_transactions=10", *options)
     with copy_suite(ISOLATION_DRIVER.parent) as directory:
         assert run_schedule(cluster, ISOLATION_DRIVER, directory, "isolation_schedule") == {}
+    assert (get_disk_cache_statistic(cluster, "hits") > 0) == (options == DISK_CACHE_OPTIONS)
 
 
 def test_differences_are_attributed_to_their_tests():

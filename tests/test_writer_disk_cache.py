@@ -1,11 +1,10 @@
 """The writer's disk cache returns each page as it was last written out, or nothing."""
 
-import json
-
 import pytest
 
 from harness.cluster import run_program, wait_until
 from harness.ledger import QUERIES, load_ledger, run_write_mix
+from harness.pages import get_disk_cache_statistic
 
 LOAN_COUNT = 100_000
 PAGE_BYTES = 8192
@@ -21,18 +20,15 @@ def cluster(start_module_cluster):
     )
 
 
-def get_statistic(cluster, name):
-    [(text,)] = cluster.query("SHOW lakeshared.disk_cache_statistics")
-    return json.loads(text)[name]
-
-
 def test_ledger_stays_exact_while_the_files_are_rolled_back_corrupted_and_truncated(cluster):
     load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
     paths = list((cluster.get_node("writer1").data_directory / "pgdata/disk_cache").iterdir())
 
     def check_ledger_after_hits():
-        expected_count = get_statistic(cluster, "hits") + 3000
-        wait_until(lambda: get_statistic(cluster, "hits") > expected_count, "the cache has hits")
+        expected_count = get_disk_cache_statistic(cluster, "hits") + 3000
+        wait_until(
+            lambda: get_disk_cache_statistic(cluster, "hits") > expected_count, "the cache has hits"
+        )
         for columnar in ["off", "require"]:
             with cluster.connect(columnar=columnar) as connection:
                 assert connection.execute(QUERIES["reconciliation"]).fetchone() == (0,)
@@ -72,9 +68,9 @@ def test_cached_pages_do_not_return_after_a_truncation(cluster):
         )
 
         def is_table_cached(version):
-            miss_count = get_statistic(cluster, "misses")
+            miss_count = get_disk_cache_statistic(cluster, "misses")
             assert connection.execute(sum_randomly).fetchone() == (20000 * version,)
-            return get_statistic(cluster, "misses") < miss_count + 1000
+            return get_disk_cache_statistic(cluster, "misses") < miss_count + 1000
 
         def is_table_truncated():
             # By default, VACUUM keeps the dead items of a page that an earlier run found pinned.
@@ -112,9 +108,9 @@ def test_checkpoint_leaves_a_cached_page_to_its_eviction(start_cluster):
         )
 
         def is_table_cached():
-            miss_count = get_statistic(cluster, "misses")
+            miss_count = get_disk_cache_statistic(cluster, "misses")
             assert connection.execute(sum_randomly).fetchone() == (20000,)
-            return get_statistic(cluster, "misses") < miss_count + 20
+            return get_disk_cache_statistic(cluster, "misses") < miss_count + 20
 
         wait_until(is_table_cached, "the table is cached")
         # This caches the catalog rows, whose reads could otherwise evict the page.
