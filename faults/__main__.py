@@ -7,7 +7,12 @@ from pathlib import Path
 
 from faults.extended_nemesis import EXTENDED_SCENARIOS, PIN_LIFETIME_SCENARIO, STOP_SCENARIO
 from faults.history import load_history
-from faults.nemesis import ALL_SCENARIO_COUNTS, BLOCKED_WRITER_SCENARIO, REPAIR_SCENARIO
+from faults.nemesis import (
+    ALL_SCENARIO_COUNTS,
+    BLOCKED_WRITER_SCENARIO,
+    MEMBERSHIP_SCENARIOS,
+    REPAIR_SCENARIO,
+)
 from faults.report import Report
 from faults.run import RunOptions, record_history
 
@@ -38,6 +43,12 @@ def parse_arguments() -> argparse.Namespace:
         help="loses machines until the cluster has repaired itself, instead of --scenarios",
     )
     parser.add_argument(
+        "--default-repair",
+        action="store_true",
+        help="leaves automatic repair on, with its default delay, and omits the scenarios that "
+        "change the members",
+    )
+    parser.add_argument(
         "--extra-nodes", type=int, default=0, help="further storage and scan nodes, for --repair"
     )
     parser.add_argument(
@@ -61,6 +72,12 @@ def parse_arguments() -> argparse.Namespace:
     if arguments.scenarios is None:
         arguments.scenarios = list(ALL_SCENARIO_COUNTS)
         arguments.scenarios += 2 * EXTENDED_SCENARIOS if arguments.extended else []
+        if arguments.default_repair:
+            arguments.scenarios = [
+                name for name in arguments.scenarios if name not in MEMBERSHIP_SCENARIOS
+            ]
+    if arguments.default_repair and set(MEMBERSHIP_SCENARIOS) & set(arguments.scenarios):
+        parser.error(f"--default-repair excludes the scenarios {MEMBERSHIP_SCENARIOS}")
     if set(EXTENDED_SCENARIOS) & set(arguments.scenarios) and not arguments.extended:
         parser.error(f"the scenarios {EXTENDED_SCENARIOS} need --extended")
     if arguments.upgrade and arguments.scenarios == [REPAIR_SCENARIO]:
@@ -82,6 +99,7 @@ def main() -> int:
             has_operator=arguments.operator,
             is_extended=arguments.extended,
             next_release=str(arguments.upgrade.resolve()) if arguments.upgrade else "",
+            has_default_repair=arguments.default_repair,
         )
         history = record_history(options, arguments.output_directory / f"seed-{seed}")
         print(f"seed {seed} finished after {len(history.faults)} faults", flush=True)

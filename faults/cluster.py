@@ -13,7 +13,7 @@ from typing import Any
 
 from psycopg.conninfo import make_conninfo
 
-from faults.machines import Disk, Host
+from faults.machines import DISK_BYTES, Disk, Host
 from faults.session import Endpoint
 from harness.cluster import Cluster, get_program, wait_until
 
@@ -26,7 +26,6 @@ CLUSTER_OPTIONS = [
     "--readers=1",
     "--config=test_store.gateway_failure_rate=0.03",
     "--config=shard_map.blocks_per_stripe=64",
-    "--config=repair.delay=15s",
     "--config=log.segment_bytes=1048576",
     "--config=log.tail_bytes=1048576",
     "--config=storage.flush_interval=1s",
@@ -42,6 +41,7 @@ CLUSTER_OPTIONS = [
     "--set=autovacuum_naptime=3s",
     "--set=client_connection_check_interval=1s",
 ]
+SHORT_REPAIR_DELAY_OPTION = "--config=repair.delay=15s"
 # Each has two members and one spare node. The log has a spare node too.
 SHARDED_ROLES = ("storage", "scan")
 SPARE_NODE_ENTRY = """
@@ -61,14 +61,14 @@ CRASH_PATTERN = re.compile(r"panicked at|terminated by signal (4|7|8|11)\b|TRAP:
 
 
 class Node:
-    def __init__(self, cluster: Cluster, name: str, role: str, index: int) -> None:
+    def __init__(self, cluster: Cluster, name: str, role: str, index: int, disk_bytes: int) -> None:
         self.name = name
         self.role = role
         self.program = get_program("lakeshared")
         self.config_path = cluster.config_path
         self.log_path = cluster.directory / "logs" / f"{name}.log"
         self.host = Host(name, index)
-        self.disk = Disk(cluster.directory / "nodes" / name)
+        self.disk = Disk(cluster.directory / "nodes" / name, disk_bytes)
         self.process: subprocess.Popen[bytes] | None = None
         self.log_collector: subprocess.Popen[bytes] | None = None
 
@@ -140,6 +140,8 @@ class IsolatedCluster:
         extra_options: list[str],
         extra_node_count: int = 0,
         has_log_collectors: bool = False,
+        store_disk_bytes: int = DISK_BYTES,
+        has_spare_log_node: bool = True,
     ) -> None:
         """The extra nodes are spares. A quarter are storage nodes, and the rest scan nodes."""
         self.local = Cluster(directory)
@@ -155,7 +157,8 @@ class IsolatedCluster:
         self.local.stop()
         config_text = self.local.config_path.read_text()
         spare_roles = {f"{role}3": role for role in SHARDED_ROLES}
-        spare_roles[f"log{log_node_count + 1}"] = "log"
+        if has_spare_log_node:
+            spare_roles[f"log{log_node_count + 1}"] = "log"
         for index in range(extra_node_count):
             role = "scan" if index % 4 else "storage"
             spare_roles[f"{role}{index + 4}"] = role
@@ -168,7 +171,9 @@ class IsolatedCluster:
         self.nodes: dict[str, Node] = {}
         self.endpoints: dict[str, list[Endpoint]] = {"writer": [], "reader": [], "proxy": []}
         for index, entry in enumerate(tomllib.loads(config_text)["nodes"]):
-            node = self.nodes[entry["name"]] = Node(self.local, entry["name"], entry["role"], index)
+            disk_bytes = store_disk_bytes if entry["name"] == "store" else DISK_BYTES
+            node = Node(self.local, entry["name"], entry["role"], index, disk_bytes)
+            self.nodes[node.name] = node
             addresses = [entry[key] for key in ("address", "reader_address") if key in entry]
             for address in (*addresses, entry["metrics_address"]):
                 moved_address = address.replace("127.0.0.1", node.host.address)

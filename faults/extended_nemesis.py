@@ -23,6 +23,8 @@ EXTENDED_SCENARIOS = [SWITCHOVER_SCENARIO, "fail_proxy", "delete_reader_pin"]
 # It takes over ten minutes, and so runs only if `--scenarios` names it.
 PIN_LIFETIME_SCENARIO = "outlast_reader_pin"
 PIN_LIFETIME = 600
+# The pin keeps every upload until it expires.
+PIN_STORE_BYTES = 16 << 30
 # It too runs only if `--scenarios` names it.
 STOP_SCENARIO = "stop_writer_in_store_outage"
 ROLLED_BACK_NODE_COUNT = 3

@@ -94,12 +94,12 @@ def set_links_dropped(links: list[tuple[Host, Host]], is_dropped: bool) -> None:
 class Disk:
     """An ext4 file system on a loop device, mounted at `directory`."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, size_bytes: int) -> None:
         self.directory = directory
         self.image_path = DISK_IMAGE_DIRECTORY / f"{directory.name}.ext4"
         self.filler_path = directory / "filler"
         self.image_path.touch()
-        os.truncate(self.image_path, DISK_BYTES)
+        os.truncate(self.image_path, size_bytes)
         run_command("mkfs.ext4", "-q", "-m", 0, "-J", "size=8", self.image_path)
         initial_contents = self.save_contents("initial")
         self.mount()

@@ -35,8 +35,10 @@ SCENARIO_COUNTS = {
 # These keep their faults in force until clients succeed, or until all have been refused.
 AVAILABILITY_SCENARIOS = ["lose_redundant_nodes", "split_log_nodes", "prolong_log_outage"]
 LINK_SCENARIO = "cut_links_to_role"
-# It runs alone. The other scenarios choose the members themselves, so repair is off for them.
+# It runs alone, with a short `repair.delay`.
 REPAIR_SCENARIO = "lose_machines"
+# These choose the members themselves, or need the spare log node.
+MEMBERSHIP_SCENARIOS = ["replace_sharded_nodes", "replace_log_node", REPAIR_SCENARIO]
 # It runs only if `--scenarios` names it, and gives each writer a log collector.
 BLOCKED_WRITER_SCENARIO = "block_writer"
 ALL_SCENARIO_COUNTS = SCENARIO_COUNTS | dict.fromkeys([*AVAILABILITY_SCENARIOS, LINK_SCENARIO], 1)

@@ -12,14 +12,14 @@ from pathlib import Path
 
 from faults.activities import LOGGED_ACTIVITIES, PUSHED_JOINS, are_joins_pushed_down
 from faults.clients import EXTENDED_EVENTS
-from faults.cluster import CACHE_ROLES, IsolatedCluster
+from faults.cluster import CACHE_ROLES, SHORT_REPAIR_DELAY_OPTION, IsolatedCluster
 from faults.copies import ARCHIVE_OPTIONS, Operator
 from faults.extended_clients import EXTENDED_OPTIONS, create_extended_objects, read_subscriber_state
-from faults.extended_nemesis import ExtendedNemesis
+from faults.extended_nemesis import PIN_LIFETIME_SCENARIO, PIN_STORE_BYTES, ExtendedNemesis
 from faults.final_state import READ_ERRORS, create_tables, finish_workload, read_final_states
 from faults.history import Activity, History, Incident, Recorder, load_history
 from faults.injector import Injector, print_event
-from faults.machines import ISOLATION_COMMAND, prepare_namespaces, run_command
+from faults.machines import DISK_BYTES, ISOLATION_COMMAND, prepare_namespaces, run_command
 from faults.manifests import record_publications
 from faults.nemesis import BLOCKED_WRITER_SCENARIO, REPAIR_SCENARIO, SCENARIO_COUNTS
 from faults.rules import check_history
@@ -36,6 +36,7 @@ class RunOptions:
     has_operator: bool = False  # See `faults.copies`.
     is_extended: bool = False  # See `faults.extended_clients`.
     next_release: str = ""  # The release tree to which the nodes are upgraded, if any.
+    has_default_repair: bool = False  # Needs scenarios outside `MEMBERSHIP_SCENARIOS`.
 
 
 def record_history(
@@ -113,13 +114,19 @@ def main(options: RunOptions, output_directory: Path) -> None:
         shared_buffers,
         log_node_count,
         placement,
-        options.scenarios == [REPAIR_SCENARIO],
+        options.has_default_repair or options.scenarios == [REPAIR_SCENARIO],
         [
+            *([] if options.has_default_repair else [SHORT_REPAIR_DELAY_OPTION]),
             *(ARCHIVE_OPTIONS if options.has_operator else ["--retention=3s"]),
             *(EXTENDED_OPTIONS if options.is_extended else []),
         ],
         extra_node_count=options.extra_node_count,
         has_log_collectors=BLOCKED_WRITER_SCENARIO in options.scenarios,
+        store_disk_bytes=PIN_STORE_BYTES
+        if PIN_LIFETIME_SCENARIO in options.scenarios
+        else DISK_BYTES,
+        # The rules need the log's members, and the nemesis records only its own changes.
+        has_spare_log_node=not options.has_default_repair,
     )
     injector = Injector(cluster, recorder, options.seed, has_unlogged_tables=options.is_extended)
     run_faults(options, injector, history_directory)

@@ -135,6 +135,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Contradictions between the documents](document-contradictions.md)
 - [Promises that were weakened, and why](weakened-promises.md)
 - [Tests that were eased without a product change](eased-tests.md)
+- [Tests with the default settings](default-settings-in-tests.md)
 - [Testing PostgreSQL's features on both scan paths](feature-testing.md)
 - [The first working version](first-working-version.md)
 - [Checking the guarantees from client histories](history-checker.md)
