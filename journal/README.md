@@ -175,6 +175,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [What was left of a deleted branch destroyed the next one of its name](bug-branch-name-reuse.md)
 - [Row policies hid rows from a branch's script](bug-branch-script-default-role.md)
 - [A branch never opened if its script dropped a database](bug-branch-script-drop-database.md)
+- [A branch stayed closed although its script had no error](bug-branch-script-false-errors.md)
 - [A masked branch showed the parent's values](bug-branch-unmasked-rows.md)
 - [A copied database's BRIN index omitted rows](bug-brin-database-copy.md)
 - [The bucket grew faster than its images](bug-bucket-growth.md)
@@ -341,7 +342,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`migrate` stored the result of an error handler in a materialized view](bug-migrate-view-chain.md)
 - [`migrate` refreshed a materialized view without its owner's custom settings](bug-migrate-view-settings.md)
 - [Commands made a moved source writable](bug-migrate-writable-source.md)
-- [`migrate` changed `xml` values](bug-migrate-xml-values.md)
+- [`migrate` changed values with an inexact text form](bug-migrate-xml-values.md)
 - [`max` of a constant failed with a local input](bug-min-max-local-input.md)
 - [A `RANGE` frame with one offset beyond `int4` failed with "invalid plan"](bug-mixed-range-offsets.md)
 - [Comparisons of `timestamp` with `timestamptz` repeated or missed rows](bug-mixed-time-keys.md)
@@ -378,7 +379,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The rows in plans were outside a scan node's memory limits](bug-plan-rows-memory.md)
 - [A plan switch used DDL from after the snapshot](bug-plan-switch-after-ddl.md)
 - [Polling waits hung without a log majority](bug-polling-waits.md)
-- [`WHERE CURRENT OF` fails for a bound portal](bug-portal-current-of.md)
+- [`WHERE CURRENT OF` failed for a bound portal](bug-portal-current-of.md)
 - [Prepared transactions refused every login](bug-prepared-locks.md)
 - [ROLLBACK PREPARED found its WAL segment removed](bug-prepared-wal-removed.md)
 - [The write probe accepted a follower that could not publish](bug-probe-stores-nothing.md)
@@ -473,6 +474,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A SQL function on a reader kept its plan across DDL](bug-sql-function-plan.md)
 - [A statement's writes changed the result of its stable function](bug-stable-function-own-writes.md)
 - [A query in a `STABLE` function never switched its plan](bug-stable-function-switch.md)
+- [A change of the placement stranded a server that could not reach the store](bug-stale-server-placement.md)
 - [A tablespace's location kept its files after a restart](bug-stale-tablespace-location.md)
 - [A client that did not read blocked a clean stop](bug-stalled-client-blocks-stop.md)
 - [An idle reader without the log stopped garbage collection](bug-stalled-reader-retention.md)
