@@ -42,10 +42,10 @@ While writing the last fix, a developer (a model) found two cases without any fa
 | One log for each transaction and LSN | In `REPEATABLE READ`, an outage would fail every later statement that repeats a choice |
 | Identify the statement in its snapshot's `whenTaken` | Readers use that field, and `SnapshotData` must keep its layout |
 
-**Open.** A rescan still stays on pages if its row path has a correlated hashed subplan, whose hash table could otherwise be outdated. By reading, it also stays there if its first start was refused,
-so another plan node for the same subquery can differ. So can a view in the leader and a stable function in a parallel worker of a transaction that writes.
+**Open.** A rescan stays on pages if scan nodes have made no choice for its plan node, so another plan node for the same correlated subquery can differ. Asking again for each rescan would multiply the
+time of a subquery that is always refused. By reading, a view in the leader can still differ from a stable function in a parallel worker of a transaction that writes.
 
 **Cost.** A statement fails with `53000` or `58000` if a failure separates two choices that can be the same. That now includes transient refusals and the input of an `UPDATE`, which took the row path.
 Choices are told apart only by table and first sort column, and a window or an operator in PostgreSQL matches any choice in its tables. Each refused rescan costs a request.
 
-**Test.** `tests/test_scan_choice_scope.py` and `tests/test_scan_refusals.py`. The hashed subplan is an expected failure. No test covers the refusals of an old snapshot, a dropped table or a TOAST value.
+**Test.** `tests/test_scan_choice_scope.py` and `tests/test_scan_refusals.py`. The two plan nodes are an expected failure. No test covers the refusals of an old snapshot, a dropped table or a TOAST value.

@@ -224,12 +224,7 @@ def test_a_parallel_worker_of_a_writing_transaction_makes_the_choice_of_its_lead
     "condition_sql",
     [
         "true",
-        pytest.param(
-            "id NOT IN (SELECT id - 99999 * (steps.number + 1) FROM steps s WHERE id < 9 OFFSET 0)",
-            marks=pytest.mark.xfail(
-                reason="a scan with a correlated hashed subplan stays on pages"
-            ),
-        ),
+        "id NOT IN (SELECT id + 9 + steps.number FROM steps s WHERE id < 9 OFFSET 0)",
     ],
     ids=["plain", "hashed_subplan"],
 )
@@ -242,6 +237,29 @@ def test_a_rescan_repeats_its_choice_after_a_refusal_of_other_values(analyst, co
     assert any("Row Path Reason" in scan for scan in list_columnar_scans(analyst, sql))
     rows = analyst.execute(sql).fetchall()
     assert rows[:2] == rows[2:]
+
+
+def test_a_rescan_between_both_paths_uses_no_outdated_hashed_subplan(analyst):
+    # The hashed subplan depends only on the outer level, and the path only on the inner one.
+    sql = """SELECT ARRAY(SELECT (SELECT sum(id) FROM (SELECT id FROM loans WHERE id < 99
+                AND length(repeat(name, number * (id = 1)::int * 2200000)) >= 0
+                AND (id NOT IN (SELECT id + shift FROM steps WHERE id < 9 OFFSET 0)
+                     OR md5(md5(md5(md5(md5(name))))) = pg_get_userbyid(id))
+                ORDER BY id LIMIT 20) first_loans) FROM unnest(numbers) number)
+        FROM (VALUES (2, '{0,1}'::int[]), (5, '{1,0}'), (7, '{0,1}')) shifts (shift, numbers)"""
+    assert any("Row Path Reason" in scan for scan in list_columnar_scans(analyst, sql))
+    rows = analyst.execute(sql).fetchall()
+    analyst.execute("SET lakeshared.columnar = off")
+    assert rows == analyst.execute(sql).fetchall()
+
+
+@pytest.mark.xfail(reason="a scan whose first start is refused stays on the row path")
+def test_two_scans_make_the_same_choice_after_a_refusal_of_other_values(analyst):
+    sql = """SELECT number, (SELECT sum(id) FROM (SELECT id FROM loans WHERE region = 1
+            AND length(repeat(name, number * (id = 7)::int * 2200000)) >= 0
+            ORDER BY due_day LIMIT 22000) first_loans) FROM unnest(ARRAY[{}]) number"""
+    rows = analyst.execute(f"{sql.format('1, 0')} UNION ALL {sql.format('0')}").fetchall()
+    assert rows[1] == rows[2]
 
 
 @pytest.mark.parametrize(

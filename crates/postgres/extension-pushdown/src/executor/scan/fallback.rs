@@ -40,23 +40,23 @@ impl ColumnarScan {
 
     /// Precedes a rescan, which can have the parameters of a start that scan nodes have answered.
     ///
-    /// The row path shares its subplans with the node's own expressions. Only one of them would notice
-    /// that the hash table of a correlated subplan is outdated, so such a scan cannot alternate.
+    /// The row path shares subplans with the node's expressions and local inputs. The first user of a
+    /// hashed subplan clears its changed parameters, so each side gets all of its own marked again.
     pub(super) fn leave_row_path(&mut self) {
-        let is_correlated_hash = |subplan: Pointer<SubPlanState>| {
-            // SAFETY: The state of a subplan has its node and an initialized plan.
-            unsafe {
-                (*subplan.read().subplan).useHashTable
-                    && !(*(*subplan.read().planstate).plan).extParam.is_null()
+        // SAFETY: The node and all of these plans are initialized.
+        unsafe {
+            let executor = Pointer::new(self.node.read().ss.ps.state);
+            let subplans = read_list::<SubPlanState>(self.node.read().ss.ps.subPlan).into_iter();
+            let inputs = self.fragment.source.list_local_inputs().into_iter();
+            let plans = (subplans.map(|subplan| Pointer::new(subplan.read().planstate)))
+                .chain(inputs.map(|input| get_subplan_state(executor, input.plan_id.get())))
+                .chain([self.row_plan]);
+            for plan in plans {
+                pg_sys::UpdateChangedParamSet(plan.as_ptr(), (*plan.read().plan).extParam);
             }
-        };
-        let nodes = list_nodes(self.row_plan, true).into_iter();
-        // SAFETY: The list holds the states of subplans.
-        let mut subplans = nodes.flat_map(|node| unsafe { read_list(node.read().subPlan) });
-        if !subplans.any(is_correlated_hash) {
-            self.earlier_row_path_reason = self.get_row_path_reason().map(str::to_owned);
-            self.phase = Phase::NotStarted;
         }
+        self.earlier_row_path_reason = self.get_row_path_reason().map(str::to_owned);
+        self.phase = Phase::NotStarted;
     }
 
     /// The parallel workers of a transaction that writes read only pages, and can call the same function.
@@ -142,11 +142,14 @@ impl ColumnarScan {
     }
 }
 
-/// Returns `root` and the nodes below it, also in row paths. None of them may be running.
-fn list_nodes(root: Pointer<PlanState>, includes_subplans: bool) -> Vec<Pointer<PlanState>> {
-    let (mut nodes, mut stack) = (Vec::new(), vec![root]);
+/// Visits the scans at and below `root`, also in row paths. None of them may be running.
+fn visit_scans(
+    root: Pointer<PlanState>,
+    includes_subplans: bool,
+    visit: &mut impl FnMut(&mut ColumnarScan),
+) {
+    let mut stack = vec![root];
     while let Some(node) = stack.pop() {
-        nodes.push(node);
         let mut inputs = list_plan_inputs(node);
         if !includes_subplans {
             for (subplan, _) in classify_subplans(node) {
@@ -156,21 +159,9 @@ fn list_nodes(root: Pointer<PlanState>, includes_subplans: bool) -> Vec<Pointer<
         stack.extend(inputs);
         if is_columnar_scan(node) {
             // SAFETY: The node is an initialized ColumnarScan, and is not running.
-            stack.push(unsafe { get_scan(node.as_ptr().cast()) }.row_plan);
+            let scan = unsafe { get_scan(node.as_ptr().cast()) };
+            stack.push(scan.row_plan);
+            visit(scan);
         }
-    }
-    nodes
-}
-
-/// Visits the scans among the result of [`list_nodes`].
-fn visit_scans(
-    root: Pointer<PlanState>,
-    includes_subplans: bool,
-    visit: &mut impl FnMut(&mut ColumnarScan),
-) {
-    let nodes = list_nodes(root, includes_subplans).into_iter();
-    for node in nodes.filter(|&node| is_columnar_scan(node)) {
-        // SAFETY: The node is an initialized ColumnarScan, and is not running.
-        visit(unsafe { get_scan(node.as_ptr().cast()) });
     }
 }
