@@ -107,13 +107,51 @@ def test_a_function_sees_the_stored_size_of_a_numeric(session):
         assert list_columnar_scans(session, sql)
 
 
-@pytest.mark.xfail(reason="scan nodes do not store the header of a numeric")
 def test_a_function_sees_the_stored_size_of_a_numeric_with_plain_storage(session):
     session.execute("""CREATE FUNCTION get_stored_size(numeric) RETURNS int STABLE LANGUAGE plpgsql
         AS 'BEGIN RETURN pg_column_size($1); END';
         CREATE TABLE plain_balances AS SELECT amount FROM payments WHERE id < 9000;
         ALTER TABLE plain_balances ALTER amount SET STORAGE PLAIN""")
     assert_outcome_of_pages(session, "SELECT sum(get_stored_size(amount)) FROM plain_balances")
+    session.execute("""CREATE FUNCTION add_size(int, numeric) RETURNS int STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN $1 + pg_column_size($2); END';
+        CREATE AGGREGATE sum_sizes(numeric) (SFUNC = add_size, STYPE = int, INITCOND = 0)""")
+    assert_outcome_of_pages(session, "SELECT sum_sizes(amount) FROM plain_balances")
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "LANGUAGE plpgsql AS 'BEGIN RETURN pg_catalog.PG_COLUMN_SIZE ($1); END'",
+        "LANGUAGE plpgsql AS 'BEGIN RETURN \"Inner Size\"($1); END'",
+        'SET work_mem = 999 RETURN "Inner Size"($1)',
+        pytest.param(
+            "LANGUAGE plpgsql AS 'BEGIN RETURN ### $1; END'",
+            marks=pytest.mark.xfail(reason="the source does not name the operator's function"),
+        ),
+    ],
+    ids=["direct", "nested", "standard_body", "operator"],
+)
+def test_a_function_sees_the_size_of_a_computed_numeric(session, body):
+    with session.transaction(force_rollback=True):
+        session.execute(f"""CREATE FUNCTION "Inner Size"(numeric) RETURNS int STABLE
+                LANGUAGE plpgsql AS 'BEGIN RETURN pg_column_size($1); END';
+            CREATE OPERATOR ### (RIGHTARG = numeric, FUNCTION = "Inner Size");
+            CREATE FUNCTION measure(numeric) RETURNS int STABLE {body};
+            SET max_parallel_workers_per_gather = 0""")
+        for sql in [
+            "SELECT measure(max(amount)) FROM payments WHERE id = 7",
+            "SELECT measure(amount + 1) FROM payments WHERE id < 99 GROUP BY amount + 1",
+            "SELECT measure(coalesce(amount, 0)) FROM payments WHERE id < 99",
+        ]:
+            assert assert_outcome_of_pages(session, sql).rows
+
+
+def test_another_function_of_a_numeric_leaves_its_aggregate_on_scan_nodes(session):
+    session.execute("""CREATE FUNCTION format_amount(numeric) RETURNS text STABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN CASE WHEN $1 < 0 THEN format_amount(-$1) ELSE round($1)::text END; END'""")
+    [scan] = list_columnar_scans(session, "SELECT format_amount(max(amount)) FROM payments")
+    assert "Pushed Aggregates" in scan
 
 
 def test_row_of_a_local_input_that_the_join_excludes_raises_no_error(session):

@@ -36,6 +36,7 @@ use pgrx::prelude::*;
 
 pub use self::catalog::register_invalidation_callback;
 pub use self::local_input::MAX_LOCAL_BYTE_COUNT;
+pub use self::packed_values::is_packed_column;
 use self::scan::ColumnarScan;
 pub use self::switch::{
     get_invalidation_count, hash_parser_settings, install_executor_hooks,

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use pgrx::pg_sys::{Cost, CustomPath, List, NodeTag, Path, PlannerInfo, RelOptInfo};
 use pgrx::prelude::*;
 
-use super::describe::{Description, describe_relation, is_placeholder, replace_placeholders};
+use super::describe::{
+    Description, check_numeric_headers, describe_relation, is_placeholder, replace_placeholders,
+};
 use super::harmless_queries::list_harmless_parameters;
 use super::join_order::{estimate_scan_cost, optimize_level_fragment};
 use super::local_plan::{copy_init_plan_list, create_local_plans, estimate_local_cost};
@@ -65,6 +67,7 @@ impl ScanSpecification {
         row_count: f64,
     ) -> Result<ScanSpecification, Unsupported> {
         let fragment = check_fragment(optimize_level_fragment(root, fragment))?;
+        check_numeric_headers(root, &fragment)?;
         reject_volatile_functions(root, fragment.runtime_constants.iter().copied())?;
         Ok(ScanSpecification {
             remote_cost: estimate_scan_cost(&fragment, row_count),

@@ -30,6 +30,7 @@ pub struct RelationState {
 #[derive(Clone, Copy, Default)]
 pub struct LevelState {
     pub inspects_representation: Option<bool>,
+    pub inspects_numeric_header: Option<bool>,
     pub is_volatile: Option<bool>,
 }
 

@@ -46,6 +46,7 @@ pub use self::constants::{ConstantValue, LocalRows, Translation, translate_fragm
 pub use self::ordering::read_enum_ranks;
 use self::partial_aggregation::PartialAggregation;
 pub use self::partial_aggregation::is_combinable;
+pub use self::postgres_aggregate::read_support_functions;
 pub use self::postgres_function::{
     SETTING_NAMES, has_impure_call, is_pure_expression, is_user_function_call, read_setting,
 };

@@ -27,17 +27,18 @@ pub(super) struct AggregateParts {
     pub final_functions: Vec<ScalarFunction>,
 }
 
-/// Returns the transition function and the final function.
-fn read_support_functions(aggregate_oid: Oid) -> (Oid, Oid) {
-    // SAFETY: A built-in aggregate has a row in `pg_aggregate`, which is read before its release.
+/// Returns the transition function and the final function, if `aggregate_oid` is an aggregate.
+pub fn read_support_functions(aggregate_oid: Oid) -> Option<(Oid, Oid)> {
+    // SAFETY: The row of `pg_aggregate` is read before its release.
     unsafe {
         let tuple = pg_sys::SearchSysCache1(
             pg_sys::SysCacheIdentifier::AGGFNOID as i32,
             aggregate_oid.into(),
-        );
+        )
+        .as_mut()?;
         let row = pg_sys::heap_tuple_get_struct::<AggregateRow>(tuple).read();
         pg_sys::ReleaseSysCache(tuple);
-        (row.transition_function, row.final_function)
+        Some((row.transition_function, row.final_function))
     }
 }
 
@@ -114,7 +115,8 @@ impl Translator {
         if name.contains("agg") && name != "range_intersect_agg" {
             return self.translate_collection(call, &name, &entries, &nodes);
         }
-        let (transition_oid, final_oid) = read_support_functions(call.aggfnoid);
+        let (transition_oid, final_oid) =
+            read_support_functions(call.aggfnoid).expect("the function is a built-in aggregate");
         let is_count = call.aggfnoid.to_u32() == pg_sys::F_REGR_COUNT;
         let is_regression = is_count || transition_oid.to_u32() == pg_sys::F_FLOAT8_REGR_ACCUM;
         if !is_regression || !call.aggorder.is_null() || !call.aggdistinct.is_null() {

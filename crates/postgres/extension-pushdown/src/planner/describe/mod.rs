@@ -6,6 +6,7 @@
 mod condition;
 mod correlation;
 mod extremes;
+mod function_source;
 mod grouping;
 mod join;
 mod lateral;
@@ -39,6 +40,7 @@ pub use self::query::{
     check_input_order, describe_query_source, describe_sort_clauses, describe_top_n,
     describe_windows, list_init_plan_parameters,
 };
+pub use self::representation::check_numeric_headers;
 pub use self::subplan::get_subplan_root;
 pub use self::subplan::{allocate_range_index, is_subplan, lower_expression};
 pub use self::subquery::build_subquery_source;
