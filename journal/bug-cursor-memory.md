@@ -21,6 +21,18 @@ The first version answered with a refusal. An independent tester (a model) of sc
 with different rows. The error of a memory limit takes the row path only if that contradicts no earlier choice, and it now keeps the statement's later scans there.
 
 **Cost.** Beyond either limit, queries run on pages, or fail under `require`. A query that cannot partition its rows can still reach its own limit beside the cursor buffers.
-Like any query, a cursor still fails if the disk or the whole spill space is full. Its visibility bitmaps remain outside the limits, and so do the buffers of its fragments on nodes other than its coordinator.
+Like any query, a cursor still fails if the disk or the whole spill space is full. Its visibility bitmaps remain outside the limits.
+
+**Streams from other nodes.** At first only the coordinator counted a cursor, as 1 MiB. With four nodes of 64 MiB and `scan.placement = fan_out`, 128 cursors added 227 to 253 MiB to each node.
+Now both ends of a call count 1 MiB once its row stream is long enough to stall. A node with many streams reports its use in the load polls, which needs version 10 of the scan protocol, and coordinators
+apply their limit to the fullest node. Beyond it, an adaptive scan stays on its coordinator. In the same test, 35 cursors ran on scan nodes and added 26 to 71 MiB to each.
+
+| Rejected option | Reason |
+|---|---|
+| A full node refuses the call | A call can start after the first row, when the scan could only fail |
+| Each coordinator counts 1 MiB for every node | Cursors that stay on one node would lose most of their room |
+
+Fewer cursors that use several nodes fit, and one full node moves large results on all nodes to the row path. Results that start together, or between two polls, can exceed the limit.
+The streams of final aggregations are not counted.
 
 **Test.** `tests/test_scan_cursors.py`.

@@ -150,7 +150,6 @@ def measure_non_table_memory_bytes(cluster, node_name):
     return (int(re.search(r"RssAnon:\s+(\d+) kB", process_status)[1]) << 10) - table_memory_bytes
 
 
-@pytest.mark.xfail(reason="only the coordinator counts the buffers of a cursor", strict=False)
 def test_cursors_of_other_coordinators_take_bounded_memory(start_cluster):
     memory_limit_mib = 64
     cluster = start_cluster(

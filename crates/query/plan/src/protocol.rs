@@ -13,7 +13,7 @@ use crate::{CacheOutcome, Plan, QueryOrigin};
 pub const SCAN_SERVICE: Service = Service {
     name: "scan",
     min_version: 7,
-    version: 9,
+    version: 10,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

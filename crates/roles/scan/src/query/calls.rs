@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use lakeshared_engine::{
-    CallError, CallEvent, CallResult, ChunkAddress, FragmentOutput, KeySummaries, PoolLoad, Work,
+    CallError, CallEvent, CallResult, ChunkAddress, ExecutionContext, FragmentOutput, KeySummaries,
+    PoolLoad, Work,
 };
 use lakeshared_net::NetError;
 use lakeshared_plan::{QueryTicket, ScanError};
@@ -19,12 +20,13 @@ use tokio::task::JoinHandle;
 
 use super::QueryServer;
 use super::peer::Peer;
+use super::result_sender::StreamBuffers;
 use super::warming::ScanReport;
 
 /// A smaller result arrives as one event, so another node can take over until it is complete.
 const MAX_EVENT_BYTES: usize = 4 << 20;
 /// The same for a row stream, which can be resumed, and whose events an idle cursor holds.
-const MAX_STREAM_EVENT_BYTES: usize = 256 << 10;
+pub const MAX_STREAM_EVENT_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PeerRequest {
@@ -48,6 +50,13 @@ pub enum PeerResponse {
     Output(FragmentOutput),
     Columns(ScanReport),
     Finished(CallResult, PoolLoad),
+    /// The first response to `GetLoad`: the used part of the node's cursor memory.
+    CursorFraction(f64),
+}
+
+impl PeerResponse {
+    /// The first protocol version that has [`PeerResponse::CursorFraction`].
+    pub const MIN_CURSOR_FRACTION_VERSION: u32 = 10;
 }
 
 /// Groups the responses of one call into events.
@@ -80,7 +89,7 @@ impl EventBuilder {
     fn add_response(&mut self, response: PeerResponse) -> Option<CallEvent> {
         match response {
             PeerResponse::Finished(result, _) => Some(self.take_event(Some(result))),
-            PeerResponse::Columns(_) => None,
+            PeerResponse::Columns(_) | PeerResponse::CursorFraction(_) => None,
             PeerResponse::Output(output) => {
                 self.byte_count += output.get_byte_size();
                 self.has_stored_output |= output.is_stored();
@@ -132,10 +141,21 @@ impl CallSet {
         }
     }
 
-    pub fn start_remote_call(&mut self, call_id: usize, peer: Arc<Peer>, message: PeerMessage) {
+    pub fn start_remote_call(
+        &mut self,
+        call_id: usize,
+        peer: Arc<Peer>,
+        message: PeerMessage,
+        context: &ExecutionContext,
+    ) {
         let (mut builder, events) = (EventBuilder::new(call_id, &message), self.sender.clone());
+        let fragment = match &message {
+            PeerMessage::Run(request) => Some(&request.work.fragment),
+            _ => None,
+        };
+        let buffers = StreamBuffers::new(fragment, context);
         let task = self.runtime.spawn(async move {
-            match forward_responses(&peer, message, &mut builder, &events).await {
+            match forward_responses(&peer, message, &mut builder, buffers, &events).await {
                 Ok(call) => Box::new(builder.has_stored_output.then_some(call)) as Box<dyn Send>,
                 Err(error) => {
                     let result = Err(report_failure(&peer, &error));
@@ -181,12 +201,17 @@ async fn forward_responses(
     peer: &Peer,
     message: PeerMessage,
     builder: &mut EventBuilder,
+    mut buffers: StreamBuffers,
     events: &mpsc::Sender<CallEvent>,
 ) -> Result<Call, NetError> {
     let mut call = peer.start_call(&message).await?;
     drop(message);
     loop {
-        if let Some(event) = builder.add_response(peer.receive_response(&mut call).await?) {
+        let response = peer.receive_response(&mut call).await?;
+        if let PeerResponse::Output(output) = &response {
+            buffers.count_output(output);
+        }
+        if let Some(event) = builder.add_response(response) {
             let is_last = event.result.is_some();
             if events.send(event).await.is_err() || is_last {
                 return Ok(call);

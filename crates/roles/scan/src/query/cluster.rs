@@ -127,6 +127,10 @@ impl Cluster for QueryCluster<'_> {
         &self.server.hedge_budget
     }
 
+    fn has_cursor_memory(&self) -> bool {
+        !self.server.is_cursor_limit_exceeded(&self.query.origin.id)
+    }
+
     fn open_cache(&self) -> Option<QueryCache> {
         let choose_purpose = || match self.state_request.clone() {
             Some(request) => CachePurpose::Computation(request),
@@ -164,7 +168,9 @@ impl Cluster for QueryCluster<'_> {
     fn start_call(&mut self, call_id: usize, node: usize, work: Work) {
         let message = PeerMessage::Run(Box::new(self.create_request(work)));
         match &self.peers[node] {
-            Some(peer) => self.calls.start_remote_call(call_id, peer.clone(), message),
+            Some(peer) => {
+                (self.calls).start_remote_call(call_id, peer.clone(), message, self.control.context)
+            }
             None => self
                 .calls
                 .start_local_call(call_id, self.server.clone(), message),

@@ -76,7 +76,10 @@ impl QueryServer {
                     context,
                     is_cancelled,
                 };
-                let (mut statistics, store) = self.run_request(&request, control, sink)?;
+                let (mut statistics, store) =
+                    self.send_outputs(&request.work.fragment, context, sink, |sink| {
+                        self.run_request(&request, control, sink)
+                    })?;
                 statistics.cpu_micros = context.get_local_cpu_time().as_micros() as u64;
                 return Ok((statistics, store));
             }
@@ -199,7 +202,12 @@ impl QueryServer {
             for positions in positions.chunks(chunk_count.max(MIN_FETCH_CHUNK_COUNT)) {
                 let fetched = positions.iter().map(|&position| inputs[position].clone());
                 let message = PeerMessage::Fetch(fetched.collect(), summaries.clone());
-                calls.start_remote_call(positions_by_call.len(), peer.clone(), message);
+                calls.start_remote_call(
+                    positions_by_call.len(),
+                    peer.clone(),
+                    message,
+                    control.context,
+                );
                 positions_by_call.push(positions);
             }
         }

@@ -27,7 +27,7 @@ mod warming;
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use lakeshared_config::NodeContext;
 use lakeshared_disk::DiskProbe;
@@ -65,6 +65,8 @@ pub struct QueryServer {
     background_runs: BackgroundRuns,
     query_resources: Arc<NodeResources>,
     admission: Admission,
+    /// The calls on this node that have a `StreamBuffers` reservation.
+    stream_count: AtomicUsize,
 }
 
 impl QueryServer {
@@ -114,6 +116,7 @@ impl QueryServer {
             pool: Arc::new(pool),
             admission: Admission::new(admission_limits, query_resources.clone()),
             query_resources,
+            stream_count: AtomicUsize::new(0),
         })
     }
 

@@ -41,6 +41,8 @@ pub struct Peer {
     /// Held while connecting.
     connect_lock: tokio::sync::Mutex<()>,
     load: Mutex<PoolLoad>,
+    /// The used part of its cursor memory in the last poll, or 0 if that failed.
+    cursor_fraction: Mutex<f64>,
     /// A task polls the load while this is above 0.
     remaining_poll_count: AtomicU32,
 }
@@ -77,6 +79,11 @@ impl PeerPool {
         peers
     }
 
+    pub fn get_max_cursor_fraction(&self) -> f64 {
+        let peers = self.peers.lock();
+        (peers.values().map(|peer| *peer.cursor_fraction.lock())).fold(0.0, f64::max)
+    }
+
     /// Like `list_peers`, but starts no polling.
     pub fn list_idle_peers(&self, placement: &Placement) -> Vec<Arc<Peer>> {
         let mut nodes = placement.list_all_nodes();
@@ -100,6 +107,7 @@ impl Peer {
             client: Mutex::default(),
             connect_lock: tokio::sync::Mutex::default(),
             load: Mutex::default(),
+            cursor_fraction: Mutex::default(),
             remaining_poll_count: AtomicU32::new(0),
         }
     }
@@ -173,13 +181,24 @@ impl Peer {
         loop {
             let poll = async {
                 let mut call = self.start_call(&PeerMessage::GetLoad).await?;
-                self.receive_response(&mut call).await
+                let mut cursor_fraction = 0.0;
+                while let PeerResponse::CursorFraction(fraction) =
+                    self.receive_response(&mut call).await?
+                {
+                    cursor_fraction = fraction;
+                }
+                Ok::<_, NetError>(cursor_fraction)
             };
-            if poll.await.is_err() {
+            let cursor_fraction = poll.await.unwrap_or_else(|_| {
                 self.health.record_failure();
-            }
+                0.0
+            });
+            *self.cursor_fraction.lock() = cursor_fraction;
             tokio::time::sleep(HEARTBEAT_INTERVAL * interval_count).await;
-            if self.remaining_poll_count.fetch_sub(1, Ordering::Relaxed) == 1 {
+            // The next query must not find an outdated fraction.
+            if cursor_fraction == 0.0
+                && self.remaining_poll_count.fetch_sub(1, Ordering::Relaxed) == 1
+            {
                 return;
             }
         }

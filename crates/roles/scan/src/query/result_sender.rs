@@ -1,9 +1,15 @@
 //! Limits the results that can wait for their clients, as those of open cursors do.
 
-use lakeshared_engine::ExecutionContext;
+use std::sync::atomic::Ordering::Relaxed;
+
+use lakeshared_engine::{ExecutionContext, Fragment, FragmentOutput};
 use lakeshared_plan::{MEMORY_LIMIT_REASON, QueryId, ResultBatch, ScanError};
 
+use lakeshared_scheduler::Reservation;
+
 use super::QueryServer;
+use super::calls::MAX_STREAM_EVENT_BYTES;
+use super::local::OutputSink;
 
 /// The measured size of the thread stacks, current chunk, batch and frame of a result with several batches.
 pub const CURSOR_BUFFER_BYTES: usize = 1 << 20;
@@ -12,7 +18,34 @@ const SHARED_CURSOR_FRACTION: f64 = 0.875;
 /// that have at most this many queries on the node.
 const MAX_RESERVE_QUERY_COUNT: usize = 4;
 
+/// A node with fewer streams limits no other coordinator, however many cursors it has itself.
+const MIN_REPORTED_STREAM_COUNT: usize = 16;
+
 type Result<T> = std::result::Result<T, ScanError>;
+
+/// The cursor memory of one end of a call. A row stream needs it once it is long enough to stall.
+pub struct StreamBuffers {
+    reservation: Reservation,
+    /// It is `None` after the reservation, and if the call is no row stream.
+    byte_count: Option<usize>,
+}
+
+impl StreamBuffers {
+    pub fn new(fragment: Option<&Fragment>, context: &ExecutionContext) -> StreamBuffers {
+        StreamBuffers {
+            reservation: context.create_cursor_reservation(),
+            byte_count: fragment.is_some_and(Fragment::streams_rows).then_some(0),
+        }
+    }
+
+    /// Returns whether this call has reserved the memory. It can exceed the limit, since rows may have been sent.
+    pub fn count_output(&mut self, output: &FragmentOutput) -> bool {
+        self.byte_count = (self.byte_count).map(|count| count + output.get_byte_size());
+        let is_long = |count: &mut usize| *count >= MAX_STREAM_EVENT_BYTES;
+        self.byte_count.take_if(is_long).is_some()
+            && self.reservation.grow(CURSOR_BUFFER_BYTES).is_ok()
+    }
+}
 
 impl QueryServer {
     /// Calls `execute`, and passes its batches to `send_batch`. Without free cursor memory, a result
@@ -57,8 +90,38 @@ impl QueryServer {
         result
     }
 
-    fn is_cursor_limit_exceeded(&self, id: &QueryId) -> bool {
-        let fraction = self.query_resources.get_cursor_memory_fraction();
+    /// Calls `execute`, and passes the outputs of `fragment` to `sink`, which sends them to a coordinator.
+    pub(super) fn send_outputs<T>(
+        &self,
+        fragment: &Fragment,
+        context: &ExecutionContext,
+        sink: &mut OutputSink<'_>,
+        execute: impl FnOnce(&mut OutputSink<'_>) -> T,
+    ) -> T {
+        let (mut buffers, mut registration) = (StreamBuffers::new(Some(fragment), context), None);
+        execute(&mut |output| {
+            if buffers.count_output(&output) {
+                self.stream_count.fetch_add(1, Relaxed);
+                registration = Some(scopeguard::guard(&self.stream_count, |count| {
+                    count.fetch_sub(1, Relaxed);
+                }));
+            }
+            sink(output)
+        })
+    }
+
+    /// Returns the part of this node's cursor memory that other coordinators must consider used.
+    pub(super) fn get_reported_cursor_fraction(&self) -> f64 {
+        match self.stream_count.load(Relaxed) < MIN_REPORTED_STREAM_COUNT {
+            true => 0.0,
+            false => self.query_resources.get_cursor_memory_fraction(),
+        }
+    }
+
+    /// Any other node can get a stream of the result, also after its first batch.
+    pub(super) fn is_cursor_limit_exceeded(&self, id: &QueryId) -> bool {
+        let fraction = (self.query_resources.get_cursor_memory_fraction())
+            .max(self.peers.get_max_cursor_fraction());
         fraction > 1.0
             || (fraction > SHARED_CURSOR_FRACTION
                 && self.admission.count_backend_queries(id) > MAX_RESERVE_QUERY_COUNT)

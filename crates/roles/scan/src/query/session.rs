@@ -21,6 +21,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::runtime::Runtime;
 
 use super::QueryServer;
+use super::calls::{PeerMessage, PeerResponse};
 use super::cluster::QueryCluster;
 use super::local::QueryControl;
 
@@ -94,8 +95,17 @@ fn serve_peer(server: Arc<QueryServer>, connection: Connection) -> Result<(), Ne
             tokio::time::sleep(DISK_POLL_INTERVAL).await;
         }
     };
+    let version = connection.get_protocol_version();
     let handle_message = move |message, responder: &Responder| {
         let mut send_response = |response| responder.send_response(&response);
+        if matches!(message, PeerMessage::GetLoad)
+            && version >= PeerResponse::MIN_CURSOR_FRACTION_VERSION
+        {
+            send_response(PeerResponse::CursorFraction(
+                server.get_reported_cursor_fraction(),
+            ))
+            .ok()?;
+        }
         server.answer_peer(message, &responder.is_cancelled, &mut send_response)
     };
     // As a task, the connection shares its thread with its calls.

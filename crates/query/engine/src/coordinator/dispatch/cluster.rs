@@ -25,6 +25,11 @@ pub trait Cluster {
 
     fn get_hedge_budget(&self) -> &HedgeBudget;
 
+    /// Tells whether the nodes have memory for more row streams, which an idle cursor can stall.
+    fn has_cursor_memory(&self) -> bool {
+        true
+    }
+
     /// Returns `None` if the query must not use the aggregate cache.
     fn open_cache(&self) -> Option<QueryCache> {
         None

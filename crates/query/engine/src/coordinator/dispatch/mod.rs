@@ -185,7 +185,11 @@ impl<'a> Dispatcher<'a> {
             input_bytes,
             output_bytes: pilot_bytes * other_shards.len(),
         };
-        let node_count = estimate.choose_node_count(self.topology.group_nodes.len());
+        // A cursor can get here long after it was admitted.
+        let node_count = match fragment.streams_rows() && !self.cluster.has_cursor_memory() {
+            true => 1,
+            false => estimate.choose_node_count(self.topology.group_nodes.len()),
+        };
         self.scan_shards(fragment, other_shards, node_count, sink)
     }
 
