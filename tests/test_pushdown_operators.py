@@ -58,6 +58,7 @@ def check_query(cluster):
         "max(amount) OVER (PARTITION BY loan_id ORDER BY paid_at ROWS 2 PRECEDING)",
         "count(*) OVER (PARTITION BY loan_id ORDER BY paid_at RANGE '1 month' PRECEDING)",
         "(sum(weight) OVER (ORDER BY payment_id))::numeric",
+        "count((current_date, 1)) FILTER (WHERE amount > 5) OVER (PARTITION BY channel)",
         # PostgreSQL does not evaluate the argument for the last row.
         "lag(1000000 / (150000 - payment_id)) OVER (ORDER BY payment_id)",
     ],

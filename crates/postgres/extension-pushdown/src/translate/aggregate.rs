@@ -393,7 +393,8 @@ impl Translator {
 
     /// If `argument` of `count` is a row, returns a value that has the same count and needs no tuple.
     fn translate_counted_row(&mut self, argument: Expr) -> Result<Option<Operand>, Unsupported> {
-        if argument.get_tag() != pg_sys::NodeTag::T_RowExpr {
+        // The `FILTER` of a window function replaces the value of the whole argument.
+        if argument.get_tag() != pg_sys::NodeTag::T_RowExpr || self.is_input_value(argument) {
             return Ok(None);
         }
         let mut keys = Vec::new();

@@ -96,7 +96,7 @@ impl Translator {
         Ok(plan)
     }
 
-    fn is_input_value(&self, node: Expr) -> bool {
+    pub(super) fn is_input_value(&self, node: Expr) -> bool {
         node.get_tag() == NodeTag::T_Var
             || self.group_outputs.iter().any(|(other, _)| *other == node)
     }
