@@ -16,6 +16,13 @@ SETUP_SQL = """
     FROM generate_series(300000, 1, -1) id;
     ALTER TABLE loans ADD PRIMARY KEY (id);
     CREATE TABLE settings AS SELECT 'limit' AS name, 700 AS value;
+    CREATE TABLE attributes AS SELECT n AS id, n % 5 AS kind, (n % 40)::text AS value,
+        n % 2000 AS owner_id FROM generate_series(1, 30000) n UNION ALL SELECT 0, 9, 'A', 7;
+    CREATE INDEX ON attributes (owner_id);
+    CREATE TABLE owners AS SELECT id, 9 AS skipped_kind FROM generate_series(1, 100000) id;
+    ALTER TABLE owners ADD PRIMARY KEY (id);
+    CREATE TABLE rules AS SELECT n AS id, n % 6 AS kind, n AS amount, n::text AS value
+    FROM generate_series(1, 40) n UNION ALL SELECT 0, 8, 0, 'B';
     CREATE FUNCTION get_limit() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 700; END';
     CREATE FUNCTION raise_error() RETURNS bool STABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'no'; END$$;
     CREATE ROLE analyst IN ROLE pg_read_all_data;
@@ -128,6 +135,59 @@ def test_an_excluded_row_raises_no_error(session, template):
     session.execute("""SET max_parallel_workers_per_gather = 0; SET enable_indexscan = off;
         SET synchronize_seqscans = off""")
     assert_rows_of_pages(session, template.format("divisor"), template.format("1"))
+
+
+# `{}` is the condition of a subquery. The last row of each table has a value that is no number.
+CAST_KEY_QUERIES = [
+    "SELECT sum((SELECT count(*) FROM attributes a WHERE {})) FROM rules r",
+    """SELECT r.id, a.id FROM rules r,
+        LATERAL (SELECT id FROM attributes a WHERE {} ORDER BY id LIMIT 1) a ORDER BY 1""",
+    "SELECT count(*) FROM rules r WHERE id = 3 OR NOT EXISTS (SELECT FROM attributes a WHERE {})",
+    "SELECT count(a.id) FROM rules r LEFT JOIN attributes a ON {}",
+    "SELECT count(*) FROM rules r JOIN attributes a ON {}",
+]
+CAST_KEYS = {
+    "a.value::int = r.amount": "a.value = r.amount::text",
+    "a.id = r.value::int": "a.id::text = r.value",
+}
+
+
+@pytest.mark.parametrize("key", CAST_KEYS)
+@pytest.mark.parametrize("template", CAST_KEY_QUERIES)
+def test_a_failing_join_key_matches_only_rows_with_its_other_keys(session, template, key):
+    conditions = [f"a.kind = r.kind AND {condition}" for condition in [key, CAST_KEYS[key]]]
+    assert_rows_of_pages(session, *map(template.format, conditions))
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation):
+        session.execute(template.format(f"a.kind / 10 = r.kind / 10 AND a.id * 0 = 0 AND {key}"))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT count(*) FROM attributes a JOIN rules r ON r.id = a.value::int
+            WHERE current_setting('application_name') = 'numeric'""",
+        """SELECT count(*) FROM rules r WHERE id = 3 OR (SELECT count(*) FROM attributes a
+            WHERE a.kind = r.kind + 0 AND a.value::int = r.amount) > 0""",
+    ],
+    ids=["condition", "second_fallible_key"],
+)
+def test_a_failing_join_key_raises_no_error_for_a_row_that_pages_exclude(session, sql):
+    actual = get_outcome(session, sql, set())
+    assert actual.message == ""
+    assert list_columnar_scans(session, sql)
+    session.execute("SET lakeshared.columnar = off")
+    assert actual == get_outcome(session, sql, set())
+
+
+def test_a_reducer_raises_no_error_for_a_row_that_a_correlated_condition_excludes(session):
+    template = """SELECT sum((SELECT count(*) FROM attributes a
+        WHERE a.owner_id = o.id AND a.kind <> o.skipped_kind AND {})) FROM owners o"""
+    [scan] = assert_rows_of_pages(
+        session, template.format("a.value::int > 9"), template.format("length(a.value) > 1")
+    )
+    assert "keys" in scan["Relations"]
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation):
+        session.execute(template.replace("<>", "<=").format("a.value::int > 9"))
 
 
 SKIPPED_EXISTS_SQL = """SELECT {} FROM loans l WHERE {} AND (divisor = 0 OR EXISTS (

@@ -34,6 +34,8 @@ pub struct Condition {
     pub is_policy: bool,
     /// Whether it is an optional copy, below the joins of a policy, of a condition that follows them.
     pub is_prefilter: bool,
+    /// Whether a row for which this predicate fails passes it, since more rows do not change the result.
+    pub passes_on_error: bool,
     pub selectivity: f64,
     /// It is set if `clause` is an equality operator that a hash join can use.
     pub key_operands: Option<[KeyOperand; 2]>,

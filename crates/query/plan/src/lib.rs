@@ -26,7 +26,9 @@ mod window;
 
 pub use changes::{CacheOutcome, ChangeSelection, TableEstimates};
 pub use collection::{Collection, CollectionResult};
-pub use error_mask::{MaskScope, MaskedPlan, RowConsumer, mask_errors, may_raise_unread_error};
+pub use error_mask::{
+    MaskScope, MaskedPlan, RowConsumer, mask_errors, may_raise_unread_error, pass_on_error,
+};
 pub use expression::{
     ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, TimeZone,
 };

@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use lakeshared_plan::{DataType, ErrorFunction, Expression, JoinKind, Plan};
+use lakeshared_plan::{DataType, ErrorFunction, Expression, JoinKind, Plan, pass_on_error};
 use pgrx::pg_sys::{self, AttrNumber};
 
 use super::comparison::{Operand, unify_operand_types};
@@ -126,6 +126,8 @@ impl Translator {
         for (predicate, condition) in predicates.iter_mut().zip(conditions) {
             if condition.is_policy && can_fail(predicate) {
                 *predicate = ErrorFunction::Require.build_call(vec![predicate.clone()]);
+            } else if condition.passes_on_error {
+                *predicate = pass_on_error(predicate);
             }
         }
         Ok(predicates)

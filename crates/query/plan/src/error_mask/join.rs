@@ -1,4 +1,5 @@
-//! Joins. A pair whose condition fails may be a match, and a key that fails may match any row.
+//! Joins. A pair whose condition fails may be a match, and a key that fails may match any row that
+//! has the join's other keys.
 
 use super::rows::{
     MaskedRows, build_raising_condition, catch_error, coalesce_errors, ignore_error, pass_on_error,
@@ -172,6 +173,11 @@ impl MaskScope {
         probe: &mut Side,
         build: &mut Side,
     ) -> Option<Expression> {
+        let key_pairs = (probe.keys.iter().cloned()).zip(build.keys.iter().cloned());
+        // A NULL key of `NOT IN` is a possible match, so it excludes no row.
+        let (known_probe_keys, known_build_keys): (Vec<_>, Vec<_>) = key_pairs
+            .filter(|(left, right)| !(left.can_fail() || right.can_fail() || kind == NullAwareMark))
+            .unzip();
         let [mut error, mut build_error] = [&mut *probe, &mut *build].map(|side| {
             let error = coalesce_errors(side.keys.iter().map(catch_error));
             side.keys = side.keys.iter().map(ignore_error).collect();
@@ -182,23 +188,24 @@ impl MaskScope {
         }
         // For a streaming join, the summary would delay each query whose probe key can fail.
         if build_error.is_some() || (error.is_some() && self == MaskScope::AllOperators) {
+            let key_count = known_build_keys.len();
+            let mut build_rows = build.rows.plan.clone();
+            if let (None, Some(build_error), 1..) = (&error, &build_error, key_count) {
+                build_rows = build_rows.add_filter(vec![build_error.clone().test_not_null()]);
+            }
             let arguments = [
                 Expression::from_boolean(true),
                 build_error.unwrap_or_else(build_absent_error),
             ];
             let calls = arguments.map(|argument| Aggregate::new(Min, Some(argument)));
-            let summary = build
-                .rows
-                .plan
-                .clone()
-                .add_aggregation(Vec::new(), calls.into());
+            let summary = build_rows.add_aggregation(known_build_keys, calls.into());
             let [has_rows, build_error] =
-                [0, 1].map(|offset| Column(probe.rows.plan.count_columns() + offset));
+                [0, 1].map(|offset| Column(probe.rows.plan.count_columns() + key_count + offset));
             probe.rows.plan = Plan::HashJoin {
-                kind: Inner,
+                kind: if key_count == 0 { Inner } else { Left },
                 probe: Box::new(probe.rows.plan.clone()),
                 build: Box::new(summary),
-                keys: Vec::new(),
+                keys: (known_probe_keys.into_iter().zip((0..).map(Column))).collect(),
                 conditions: Vec::new(),
             };
             let probe_error = error.map(|error| error.guard_with(has_rows, build_absent_error()));

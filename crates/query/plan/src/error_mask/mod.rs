@@ -7,8 +7,11 @@
 mod aggregation;
 mod join;
 mod rows;
+mod unread_errors;
 
-use self::rows::{MaskedRows, catch_error, coalesce_errors, ignore_error, pass_on_error};
+pub use self::rows::pass_on_error;
+use self::rows::{MaskedRows, catch_error, coalesce_errors, ignore_error};
+pub use self::unread_errors::may_raise_unread_error;
 use crate::Expression::{self, Column};
 use crate::{DataType, JoinKind, Plan, Unnest};
 
@@ -70,14 +73,6 @@ pub fn mask_errors(plan: &Plan, scope: MaskScope, consumer: RowConsumer) -> Opti
         has_error_column: rows.row_error.is_some(),
         plan: rows.raise_value_errors(),
     })
-}
-
-/// Returns whether a mask of `plan` can raise the error of an `EXISTS` whose result no expression
-/// reads. Its join repeats a probe row for each failing pair, which makes that a row error.
-pub fn may_raise_unread_error(plan: &Plan) -> bool {
-    let is_affected = matches!(plan, Plan::HashJoin { kind: JoinKind::Mark, build, keys, conditions, .. }
-        if !conditions.is_empty() && !build.is_unique_key(keys.iter().map(|(_, key)| key)));
-    is_affected || plan.list_inputs().into_iter().any(may_raise_unread_error)
 }
 
 impl MaskScope {

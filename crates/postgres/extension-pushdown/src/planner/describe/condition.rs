@@ -74,7 +74,7 @@ pub fn is_policy(root: Root, condition: Pointer<RestrictInfo>) -> bool {
 
 /// Returns whether `root` can be part of a security barrier view. The planner links a subquery to
 /// its range table entry only after planning it, so any barrier in an enclosing level counts.
-fn is_below_security_barrier(root: Root) -> bool {
+pub fn is_below_security_barrier(root: Root) -> bool {
     // SAFETY: `parent_root` is null or a query level, whose `parse` is its query.
     unsafe {
         Pointer::from_nullable(root.read().parent_root).is_some_and(|parent| {
@@ -181,6 +181,7 @@ pub fn build_condition(
         can_raise_error,
         is_policy: false,
         is_prefilter: false,
+        passes_on_error: false,
         selectivity,
         key_operands,
     })

@@ -152,10 +152,9 @@ fn apply_reducer(
 
 /// Returns a subquery with the key columns of `reducer`, and its equalities with the group keys.
 fn build_reducer(reducer: &Source, keys: &[&Key]) -> Option<(Source, Vec<Condition>)> {
-    let fragment = Fragment::new(
-        reducer.clone(),
-        keys.iter().map(|key| key.other_column).collect(),
-    );
+    let mut source = reducer.clone();
+    pass_failing_rows(&mut source);
+    let fragment = Fragment::new(source, keys.iter().map(|key| key.other_column).collect());
     let range_index = allocate_range_index();
     let build_equality = |(index, key): (usize, &&Key)| {
         let model = key.condition.clause.downcast::<pg_sys::OpExpr>()?;
@@ -185,6 +184,28 @@ fn build_reducer(reducer: &Source, keys: &[&Key]) -> Option<(Source, Vec<Conditi
         build_subquery_source(subquery, reducer.row_count),
         conditions,
     ))
+}
+
+/// A reducer lacks the conditions of the joins above its original, which can exclude a row that fails.
+/// So that row only adds its key.
+fn pass_failing_rows(source: &mut Source) {
+    for predicate in &mut source.predicates {
+        predicate.passes_on_error = predicate.can_raise_error && !predicate.is_policy;
+    }
+    if let Input::Join(join) = &mut source.input {
+        use JoinKind::*;
+        let join = Rc::make_mut(join);
+        // More rows of any other input can remove a row of the join, or change its values.
+        if matches!(
+            join.kind,
+            Inner | Semi | RightSemi | Left | Anti | Mark | NullAwareMark
+        ) {
+            pass_failing_rows(&mut join.probe);
+        }
+        if matches!(join.kind, Inner | Semi | RightSemi | Right | RightAnti) {
+            pass_failing_rows(&mut join.build);
+        }
+    }
 }
 
 /// Adds the semi join below as many inner joins as possible, and returns its cost.
