@@ -1,5 +1,7 @@
 //! Local inputs: small relations that only PostgreSQL can evaluate, in a join on scan nodes.
 
+mod filter;
+
 use std::cell::Cell;
 use std::collections::HashSet;
 use std::ffi::{CStr, CString};
@@ -7,6 +9,7 @@ use std::rc::Rc;
 
 use pgrx::pg_sys::{self, RTEKind, RangeTblEntry};
 
+use self::filter::remove_fallible_filter;
 use super::condition::get_clause;
 use super::subplan::{allocate_range_index, get_subplan_root};
 use super::subquery::find_cte;
@@ -46,82 +49,105 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
             .into_iter()
             .filter(is_member)
             .collect();
-        let expressions = list_expressions(root, rel, &members);
-        let may_read_cte = (members.iter()).any(|member| {
-            matches!(
-                member.read().rtekind,
-                RTEKind::RTE_CTE | RTEKind::RTE_SUBQUERY
-            )
-        });
-        // The input is computed whole, and again by a row path that takes over.
-        if expressions.iter().any(|&node| is_volatile(root, node))
-            || (may_read_cte && has_volatile_subplan(root))
+        if let Some((table, predicates)) = remove_fallible_filter(root, rel)
+            && let Ok(source) = describe_local_input(root, table, &[table], reason.clone())
         {
-            return Err(Unsupported::new("an input with volatile functions"));
+            return Ok(Source {
+                predicates,
+                row_count: rel.read().rows,
+                ..source
+            });
         }
-        let entry = get_range_entry(root, members[0]).read();
-        let is_self_contained = members.len() == 1
-            && match entry.rtekind {
-                RTEKind::RTE_SUBQUERY => false,
-                RTEKind::RTE_CTE => entry.ctelevelsup + 1 == root.read().query_level,
-                _ => true,
-            };
-        let is_call = |node: Expr| {
-            use pg_sys::NodeTag::{T_Const, T_List, T_Var};
-            !matches!(node.get_tag(), T_Const | T_List | T_Var)
-        };
-        let origin = LocalOrigin {
-            root,
-            rel,
-            may_read_parameters: !is_self_contained
-                || expressions.iter().any(|node| {
-                    node.contains(Expr::is_executor_parameter) || node.contains(super::is_subplan)
-                }),
-            can_raise_error: !is_self_contained
-                || entry.rtekind == RTEKind::RTE_CTE
-                || expressions.iter().any(|node| node.contains(is_call)),
-            is_ordered: members.iter().any(|&member| has_sorted_query(root, member)),
-            is_repeatable: members
-                .iter()
-                .all(|&member| has_repeatable_rows(root, member))
-                && !(expressions.iter()).any(|node| {
-                    node.contains(|node| super::is_subplan(node) || is_user_function_call(node))
-                }),
-            owner: Cell::new(None),
-        };
-        let describe_member = |&member: &Rel| RelationNames {
-            range_index: member.read().relid as i32,
-            alias: get_alias(root, member),
-            column_names: list_column_names(get_range_entry(root, member)),
-        };
-        // SAFETY: Every relation has a target, which lists expressions.
-        let columns = unsafe { read_expressions((*rel.read().reltarget).exprs) };
-        // Lists, series and simple filters are too common to pay for another request.
-        let is_fallible = |node: Expr| match node.get_tag() {
-            pg_sys::NodeTag::T_List => node.contains(|node| {
-                is_user_function_call(node) || node.get_tag() == pg_sys::NodeTag::T_CoerceViaIO
-            }),
-            pg_sys::NodeTag::T_TableFunc => true,
-            pg_sys::NodeTag::T_TableSampleClause => node
-                .list_children()
-                .into_iter()
-                .any(|child| child.contains(is_call)),
-            _ => node.contains(is_call) && check_predicate(node).unwrap_or(true),
-        };
-        let needs_guard = may_read_cte || expressions.into_iter().any(is_fallible);
-        if needs_guard && is_below_streaming_limit(root) {
-            return Err(Unsupported::new(
-                "an input that can raise an error for a row after the LIMIT",
-            ));
-        }
-        build_local_source(
-            origin,
-            needs_guard,
-            members.iter().map(describe_member).collect(),
-            columns,
-        )
-        .ok_or(reason)
+        describe_local_input(root, rel, &members, reason)
     })
+}
+
+fn is_call(node: Expr) -> bool {
+    use pg_sys::NodeTag::{T_Const, T_List, T_Var};
+    !matches!(node.get_tag(), T_Const | T_List | T_Var)
+}
+
+/// Lists, series and simple filters are too common to pay for another request.
+fn is_fallible(node: Expr) -> bool {
+    match node.get_tag() {
+        pg_sys::NodeTag::T_List => node.contains(|node| {
+            is_user_function_call(node) || node.get_tag() == pg_sys::NodeTag::T_CoerceViaIO
+        }),
+        pg_sys::NodeTag::T_TableFunc => true,
+        pg_sys::NodeTag::T_TableSampleClause => node
+            .list_children()
+            .into_iter()
+            .any(|child| child.contains(is_call)),
+        _ => node.contains(is_call) && check_predicate(node).unwrap_or(true),
+    }
+}
+
+/// `members` are the base relations of `rel`, and `reason` is why scan nodes cannot evaluate it.
+fn describe_local_input(
+    root: Root,
+    rel: Rel,
+    members: &[Rel],
+    reason: Unsupported,
+) -> Result<Source, Unsupported> {
+    let expressions = list_expressions(root, rel, members);
+    let may_read_cte = (members.iter()).any(|member| {
+        matches!(
+            member.read().rtekind,
+            RTEKind::RTE_CTE | RTEKind::RTE_SUBQUERY
+        )
+    });
+    // The input is computed whole, and again by a row path that takes over.
+    if expressions.iter().any(|&node| is_volatile(root, node))
+        || (may_read_cte && has_volatile_subplan(root))
+    {
+        return Err(Unsupported::new("an input with volatile functions"));
+    }
+    let entry = get_range_entry(root, members[0]).read();
+    let is_self_contained = members.len() == 1
+        && match entry.rtekind {
+            RTEKind::RTE_SUBQUERY => false,
+            RTEKind::RTE_CTE => entry.ctelevelsup + 1 == root.read().query_level,
+            _ => true,
+        };
+    let origin = LocalOrigin {
+        root,
+        rel,
+        may_read_parameters: !is_self_contained
+            || expressions.iter().any(|node| {
+                node.contains(Expr::is_executor_parameter) || node.contains(super::is_subplan)
+            }),
+        can_raise_error: !is_self_contained
+            || entry.rtekind == RTEKind::RTE_CTE
+            || expressions.iter().any(|node| node.contains(is_call)),
+        is_ordered: members.iter().any(|&member| has_sorted_query(root, member)),
+        is_repeatable: members
+            .iter()
+            .all(|&member| has_repeatable_rows(root, member))
+            && !(expressions.iter()).any(|node| {
+                node.contains(|node| super::is_subplan(node) || is_user_function_call(node))
+            }),
+        owner: Cell::new(None),
+    };
+    let describe_member = |&member: &Rel| RelationNames {
+        range_index: member.read().relid as i32,
+        alias: get_alias(root, member),
+        column_names: list_column_names(get_range_entry(root, member)),
+    };
+    // SAFETY: Every relation has a target, which lists expressions.
+    let columns = unsafe { read_expressions((*rel.read().reltarget).exprs) };
+    let needs_guard = may_read_cte || expressions.into_iter().any(is_fallible);
+    if needs_guard && is_below_streaming_limit(root) {
+        return Err(Unsupported::new(
+            "an input that can raise an error for a row after the LIMIT",
+        ));
+    }
+    build_local_source(
+        origin,
+        needs_guard,
+        members.iter().map(describe_member).collect(),
+        columns,
+    )
+    .ok_or(reason)
 }
 
 /// Returns whether a `LIMIT` lets PostgreSQL read only a part of the `FROM` clause of `root`.
