@@ -336,10 +336,7 @@ def test_cursor_on_pg_database_survives_a_refused_position_before_its_rewrite(wr
     "change",
     [
         "CREATE ROLE unrelated_to_cursor",
-        pytest.param(
-            "ALTER ROLE CURRENT_USER CONNECTION LIMIT -1",
-            marks=pytest.mark.xfail(reason="the check of the grant moves the view", strict=False),
-        ),
+        "ALTER ROLE CURRENT_USER CONNECTION LIMIT -1",
     ],
     ids=["other", "own"],
 )

@@ -125,6 +125,49 @@ def test_only_a_change_of_its_memberships_interrupts_an_as_of_cursor(scenario, r
         scenario.read_secret()
 
 
+# Each grant on `lakeshared.as_of` that does not name the user, with its revocation.
+INDIRECT_GRANTS = {
+    "GRANT SET ON PARAMETER lakeshared.as_of TO {group}": [
+        "GRANT {group} TO {user} WITH INHERIT FALSE",
+        "REVOKE SET ON PARAMETER lakeshared.as_of FROM {group};"
+        "GRANT ALTER SYSTEM ON PARAMETER lakeshared.as_of TO {group}",
+    ],
+    "ALTER ROLE {user} SUPERUSER": ["ALTER ROLE {user} NOSUPERUSER"],
+    "GRANT SET ON PARAMETER lakeshared.as_of TO PUBLIC": [
+        "REVOKE SET ON PARAMETER lakeshared.as_of FROM PUBLIC"
+    ],
+    "GRANT SET ON PARAMETER lakeshared.as_of TO pg_database_owner;"
+    "ALTER DATABASE postgres OWNER TO {group}": ["ALTER DATABASE postgres OWNER TO CURRENT_USER"],
+}
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", BEGIN_SNAPSHOT])
+@pytest.mark.parametrize(
+    ("grant", "revocation"),
+    [(grant, revocation) for grant, others in INDIRECT_GRANTS.items() for revocation in others],
+)
+def test_only_a_revocation_stops_a_cursor_on_a_truncated_table(scenario, begin, grant, revocation):
+    scenario.run_on_writer("INSERT INTO counter VALUES (1), (2)")
+    [(scenario.lsn,)] = scenario.writer.execute("SELECT lakeshared.snapshot_lsn()::text")
+    scenario.run_on_writer(grant)
+    try:
+        scenario.set_as_of()
+        scenario.run_on_writer("TRUNCATE counter")
+        scenario.reader.execute(f"{begin}; DECLARE counts CURSOR FOR TABLE counter")
+        for value, change in enumerate(
+            ["ALTER ROLE {user} CONNECTION LIMIT 9", "GRANT SET ON PARAMETER work_mem TO {user}"]
+        ):
+            scenario.run_on_writer(change)
+            assert scenario.read_secret() == [(500,)]
+            assert scenario.reader.execute("FETCH counts").fetchall() == [(value,)]
+        scenario.run_on_writer(revocation)
+        with pytest.raises((errors.InsufficientPrivilege, errors.SerializationFailure)):
+            scenario.read_secret()
+    finally:
+        scenario.run_on_writer("""ALTER DATABASE postgres OWNER TO CURRENT_USER;
+            REVOKE SET ON PARAMETER lakeshared.as_of FROM PUBLIC, pg_database_owner""")
+
+
 def test_role_of_an_earlier_position_is_not_kept(scenario):
     scenario.run_on_writer(GRANT_AS_OF + "; REVOKE {group} FROM {user}")
     scenario.set_as_of()

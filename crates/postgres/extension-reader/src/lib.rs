@@ -33,6 +33,7 @@ mod portal_functions;
 mod privileges;
 mod relation_maps;
 mod retention;
+mod role_rows;
 mod settings;
 mod shared;
 mod smgr;

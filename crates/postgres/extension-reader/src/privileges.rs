@@ -12,7 +12,8 @@ use lakeshared_types::Lsn;
 use pgrx::pg_sys::{Oid, SysCacheIdentifier};
 use pgrx::prelude::*;
 
-use crate::{current_privileges, settings, temp_tables, view};
+use crate::role_rows::{ROLE_PG_DATABASE_OWNER, find_parameter_grant};
+use crate::{current_privileges, open_relations, settings, storage_wait, temp_tables, view};
 
 const ACCESS_FACTS_QUERY: &str = concat!(include_str!("access_facts.sql"), "\0");
 /// The catalog caches that decide whether a role is a superuser or may set a parameter.
@@ -21,9 +22,6 @@ const ROLE_CACHES: [SysCacheIdentifier::Type; 3] = [
     SysCacheIdentifier::AUTHMEMROLEMEM,
     SysCacheIdentifier::PARAMETERACLOID,
 ];
-
-/// From `pg_authid_d.h`.
-const ROLE_PG_DATABASE_OWNER: u32 = 6171;
 
 /// A successful check of the grant on `lakeshared.as_of`.
 struct GrantApproval {
@@ -110,9 +108,12 @@ fn are_roles_equal(first: Lsn, second: Lsn) -> bool {
     !has_row_change([first, second], |cache, _| ROLE_CACHES.contains(&cache))
 }
 
-/// Returns the cache and the key's hash of the row of the current `user` and, unless it is a
-/// superuser, of its direct and indirect memberships. No other such row can revoke its privileges.
-fn list_role_row_hashes(user: Oid) -> HashSet<(SysCacheIdentifier::Type, u32)> {
+/// Returns the cache and the key's hash of the row of `user`, and of the memberships with
+/// `membership_keys`. No other such row can revoke its privileges.
+fn list_role_row_hashes(
+    user: Oid,
+    membership_keys: Vec<[Oid; 3]>,
+) -> HashSet<(SysCacheIdentifier::Type, u32)> {
     let unused_key = pg_sys::Datum::null();
     // SAFETY: the caller is in a transaction, and each key of both caches is an OID.
     let compute_hash = |cache: SysCacheIdentifier::Type, keys: [Oid; 3]| unsafe {
@@ -123,7 +124,15 @@ fn list_role_row_hashes(user: Oid) -> HashSet<(SysCacheIdentifier::Type, u32)> {
         )
     };
     let user_key = [user, Oid::INVALID, Oid::INVALID];
-    let mut hashes = HashSet::from_iter([compute_hash(SysCacheIdentifier::AUTHOID, user_key)]);
+    (membership_keys.into_iter())
+        .map(|key| compute_hash(SysCacheIdentifier::AUTHMEMROLEMEM, key))
+        .chain([compute_hash(SysCacheIdentifier::AUTHOID, user_key)])
+        .collect()
+}
+
+/// Returns the keys of the direct and indirect memberships of the current `user`, unless it is a superuser.
+fn list_membership_keys(user: Oid) -> Vec<[Oid; 3]> {
+    let (unused_key, mut keys) = (pg_sys::Datum::null(), Vec::new());
     let mut members = Vec::from_iter((!is_superuser()).then_some(user));
     let mut visited_roles = HashSet::default();
     while let Some(member) = members.pop() {
@@ -135,13 +144,13 @@ fn list_role_row_hashes(user: Oid) -> HashSet<(SysCacheIdentifier::Type, u32)> {
             for &entry in (*list).members.as_slice((*list).n_members as usize) {
                 let [_, key @ ..] =
                     *pg_sys::heap_tuple_get_struct::<[Oid; 4]>(&raw mut (*entry).tuple);
-                hashes.insert(compute_hash(SysCacheIdentifier::AUTHMEMROLEMEM, key));
+                keys.push(key);
                 members.extend(visited_roles.insert(key[0]).then_some(key[0]));
             }
             pg_sys::ReleaseCatCacheList(list);
         }
     }
-    hashes
+    keys
 }
 
 fn get_identity() -> [Oid; 2] {
@@ -170,6 +179,9 @@ pub(crate) fn check_as_of_grant(fresh_lsn: Lsn) {
     if is_renewed {
         return;
     }
+    if let Some(approval) = approve_without_move(user, fresh_lsn) {
+        return GRANT_APPROVAL.set(Some(approval));
+    }
     view::move_view(fresh_lsn);
     check_parameter_grant(settings::AS_OF_NAME, user);
     // SAFETY: the caller is in a transaction.
@@ -179,8 +191,30 @@ pub(crate) fn check_as_of_grant(fresh_lsn: Lsn) {
         user,
         fresh_lsn,
         depends_on_database,
-        role_row_hashes: list_role_row_hashes(user),
+        role_row_hashes: list_role_row_hashes(user, list_membership_keys(user)),
     }));
+}
+
+/// Checks the grant if an open cursor prevents a move of the view to `fresh_lsn`. Returns `None` in
+/// any other case, and if the grant is not found.
+fn approve_without_move(user: Oid, fresh_lsn: Lsn) -> Option<GrantApproval> {
+    (view::has_snapshot() && view::is_move_complete()).then_some(())?;
+    view::hold_history(fresh_lsn);
+    let view_lsn = view::get_view_lsn();
+    (view_lsn < fresh_lsn && is_selected_lsn(view_lsn)).then_some(())?;
+    storage_wait::require_storage_or_writer(fresh_lsn);
+    if open_relations::can_move_view(view_lsn, fresh_lsn)
+        || !storage_wait::has_reached_storage(fresh_lsn)
+    {
+        return None;
+    }
+    let dependencies = find_parameter_grant(settings::AS_OF_NAME, user, fresh_lsn)?;
+    Some(GrantApproval {
+        user,
+        fresh_lsn,
+        depends_on_database: dependencies.is_database_owner,
+        role_row_hashes: list_role_row_hashes(user, dependencies.membership_keys),
+    })
 }
 
 /// Moves the view to `lsn`, which the user selected, or raises an error.

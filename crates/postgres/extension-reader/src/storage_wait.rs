@@ -70,6 +70,11 @@ pub(crate) fn require_storage_or_writer(lsn: Lsn) {
     }
 }
 
+/// Returns whether each shard has `lsn` within `lakeshared.freshness_timeout`.
+pub(crate) fn has_reached_storage(lsn: Lsn) -> bool {
+    wait_for_shards(lsn, get_freshness_check_delay())
+}
+
 fn get_freshness_check_delay() -> Duration {
     settings::get_freshness_timeout().max(MIN_WAIT_DURATION)
 }

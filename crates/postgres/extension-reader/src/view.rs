@@ -55,6 +55,11 @@ pub(crate) fn has_hold() -> bool {
     HELD_LSN.get().or(ARCHIVE_LSN.get()).is_some() && !IS_HOLD_SUSPENDED.get()
 }
 
+/// Returns false if an error has interrupted the last move.
+pub(crate) fn is_move_complete() -> bool {
+    !ARE_CACHES_STALE.get()
+}
+
 /// Returns whether the reader lacks the transaction status of `lsn`, whose history must be held.
 pub(crate) fn is_archived(lsn: Lsn) -> bool {
     ARCHIVE_LSN.get().is_some() && HELD_LSN.get().is_none_or(|held_lsn| lsn < held_lsn)
