@@ -252,24 +252,6 @@ def test_as_of_cursor_survives_a_log_outage_with_a_role_that_storage_lacks(clust
     query_when_available(cluster, "SELECT 1")
 
 
-@pytest.mark.xfail(reason="FETCH reads the catalogs at an LSN that storage lacks", strict=False)
-def test_held_cursor_survives_a_log_outage_with_a_type_that_storage_lacks(cluster, reader):
-    cluster.query("CREATE TYPE event_kind AS ENUM ('payment', 'refund')")
-    cluster.query("CREATE TABLE kinds AS SELECT unnest(enum_range(NULL::event_kind))")
-    reader.execute("SET lakeshared.columnar = off; DECLARE kinds CURSOR WITH HOLD FOR TABLE kinds")
-    reader.execute("FETCH kinds; SET statement_timeout = '5s'")
-    log_pids = list_node_pids(cluster, "log1", "log2", "log3")
-    with cluster.connect() as writer, cluster.connect_to_reader() as observer, ExitStack() as stack:
-        stack.callback(query_when_available, cluster, "SELECT 1")
-        observer.execute("SET lakeshared.freshness_timeout = '2min'; SELECT")
-        writer.execute("BEGIN; CREATE TYPE unrelated_kind AS ENUM ('fee')")
-        stack.enter_context(pause_processes(list_node_pids(cluster, "storage1", "storage2")))
-        writer.execute("COMMIT")
-        observer.execute("SELECT")
-        stack.enter_context(pause_processes(log_pids))
-        assert reader.execute("FETCH kinds").fetchall() == [("refund",)]
-
-
 def test_page_read_under_a_buffer_lock_can_be_canceled(cluster, reader):
     cluster.query("""
         ALTER TABLE events ADD tags int[], SET (autovacuum_enabled = off);

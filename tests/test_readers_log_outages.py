@@ -85,7 +85,6 @@ def test_superuser_keeps_its_snapshot_if_replay_cannot_reach_the_writers_last_an
             assert reader.execute(count_events).fetchall() == [(3,)]
 
 
-@pytest.mark.xfail(reason="COMMIT reads the catalogs at an LSN that storage lacks", strict=False)
 def test_commit_drops_a_temporary_table_after_ddl_that_storage_lacks(cluster, storage_link, reader):
     reader.execute("BEGIN; CREATE TEMP TABLE results ON COMMIT DROP AS TABLE events")
     with (
@@ -94,3 +93,16 @@ def test_commit_drops_a_temporary_table_after_ddl_that_storage_lacks(cluster, st
     ):
         # `statement_timeout` does not apply to the commit.
         executor.submit(reader.execute, "COMMIT").result(timeout=5)
+
+
+def test_held_cursor_survives_a_log_outage_with_a_type_that_storage_lacks(
+    cluster, storage_link, reader
+):
+    cluster.query("CREATE TYPE event_kind AS ENUM ('payment', 'refund', 'fee')")
+    cluster.query("CREATE TABLE kinds AS SELECT unnest(enum_range(NULL::event_kind))")
+    reader.execute("SET lakeshared.columnar = off; DECLARE kinds CURSOR WITH HOLD FOR TABLE kinds")
+    reader.execute("FETCH kinds; SET statement_timeout = '30s'")
+    with stop_log_after_commit(cluster, storage_link, "CREATE TYPE unrelated AS ENUM ('fee')"):
+        assert reader.execute("FETCH kinds").fetchall() == [("refund",)]
+        with reader.transaction():
+            assert reader.execute("FETCH kinds").fetchall() == [("fee",)]

@@ -1,5 +1,6 @@
 //! The wait until replay covers every commit that was acknowledged before a statement arrived.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use lakeshared_config::{NodeConfig, Role};
@@ -15,6 +16,20 @@ use crate::{ffi, settings};
 const WRITER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+thread_local! {
+    static LAST_FRESH_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
+}
+
+/// Returns the last result of a wait in this module. No query of the session has used a later LSN.
+pub(crate) fn get_last_fresh_lsn() -> Lsn {
+    LAST_FRESH_LSN.get()
+}
+
+fn record_fresh_lsn() -> Lsn {
+    LAST_FRESH_LSN.set(get_shared().positions.replay_lsn.get_lsn());
+    LAST_FRESH_LSN.get()
+}
 
 /// Returns a replay LSN that covers every commit acknowledged before the call, or raises an error.
 pub(crate) fn wait_for_fresh_lsn() -> Lsn {
@@ -39,7 +54,7 @@ pub(crate) fn wait_for_newest_known_lsn() -> Lsn {
             return wait_for_replay(start_time, writer_lsn);
         }
     }
-    positions.replay_lsn.get_lsn()
+    record_fresh_lsn()
 }
 
 /// Returns whether `is_ready` returned true within `WRITER_TIMEOUT`.
@@ -67,7 +82,7 @@ fn wait_for_replay(start_time: Instant, writer_lsn: Lsn) -> Lsn {
             )
         },
     );
-    get_replay_lsn()
+    record_fresh_lsn()
 }
 
 /// Waits until the reader has replayed the log through `lsn`, which is committed, or raises an error.

@@ -175,6 +175,11 @@ pub(crate) unsafe fn record_cursor(query: *mut pg_sys::QueryDesc) {
     }
 }
 
+/// Returns false if the session has never had a held cursor whose rows need the catalogs.
+pub(crate) fn has_cursors() -> bool {
+    CURSORS.with_borrow(|cursors| !cursors.is_empty())
+}
+
 /// Returns `None` unless `portal` is a held cursor whose rows need the catalogs.
 ///
 /// # Safety

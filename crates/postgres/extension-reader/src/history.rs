@@ -30,11 +30,16 @@ pub(crate) fn maintain_history(shared: &Shared, max_xid_age: u64) -> ! {
     client.set_timeout(REQUEST_TIMEOUT);
     loop {
         // A floor that is too low only takes memory.
+        let mut storage_lsn = positions.replay_lsn.get_lsn();
         for shard in client.get_shard_layout().list_shards() {
+            let mut shard_lsn = positions.storage_lsn.get_lsn();
             if let Ok(status) = client.get_shard_status(shard) {
                 floor = floor.max(status.gc_horizon.min(positions.replay_lsn.get_lsn()));
+                shard_lsn = shard_lsn.max(status.applied_lsn);
             }
+            storage_lsn = storage_lsn.min(shard_lsn);
         }
+        positions.storage_lsn.set_lsn(storage_lsn);
         let next_xid = FullXid(positions.next_xid.load(SeqCst));
         floor = floor.max(shared.end_lsns.compute_min_floor(next_xid, max_xid_age / 2));
         positions.history_floor.set_lsn(floor);

@@ -80,6 +80,8 @@ pub(crate) struct Positions {
     pub(crate) next_xid: AtomicU64,
     /// The end of the last record that changed a page in the original file of a system catalog.
     pub(crate) catalog_write_lsn: AtomicLsn,
+    /// An LSN that each shard has applied. It is polled, so it can be older than any shard.
+    pub(crate) storage_lsn: AtomicLsn,
     /// A new view below this LSN uses the archive.
     pub(crate) history_floor: AtomicLsn,
     /// See `SystemState::get_min_client_lsn`.

@@ -22,7 +22,7 @@ use crate::storage_wait::{find_leader_number, set_needs_freshness, wait_for_stor
 use crate::unguarded::{self, run_guarded};
 use crate::{
     current_privileges, cursors, freshness, held_cursors, index_prefetch, open_relations,
-    planner_inputs, portal_functions, privileges, settings, toast, view,
+    planner_inputs, portal_functions, privileges, settings, temp_tables, toast, view,
 };
 
 /// A new session waits this long for the handshakes that would otherwise delay its first lookup.
@@ -155,6 +155,10 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
         }
         // It completes a move that an error interrupted.
         StatementKind::Control if view::has_hold() => view::move_view(view::get_view_lsn()),
+        // SAFETY: PostgreSQL passes a raw parse tree or null.
+        StatementKind::Control if unsafe { can_use_stored_view(statement) } => {
+            use_current_view(choose_stored_lsn())
+        }
         StatementKind::Control => use_current_view(get_shared().positions.replay_lsn.get_lsn()),
         StatementKind::UnprivilegedSetting
             if view::has_hold() && privileges::is_selected_lsn(view::get_view_lsn()) =>
@@ -183,6 +187,33 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
             check_holdable_cursors();
         }
     }
+}
+
+/// Returns whether the control statement checks no privilege, and the session has temporary tables or
+/// held cursors for which it can read the catalogs.
+///
+/// # Safety
+/// `statement` must be null or a raw parse tree.
+unsafe fn can_use_stored_view(statement: *mut pg_sys::Node) -> bool {
+    let tags = [NodeTag::T_TransactionStmt, NodeTag::T_FetchStmt];
+    // SAFETY: the caller's guarantee.
+    tags.into_iter()
+        .any(|tag| unsafe { pgrx::is_a(statement, tag) })
+        && (temp_tables::has_temp_schema() || held_cursors::has_cursors())
+}
+
+/// Returns a recent LSN whose catalog pages storage can serve in a log outage, unless a query of the
+/// session has used a later one.
+fn choose_stored_lsn() -> Lsn {
+    let positions = get_shared().positions;
+    let lsn = (positions.storage_lsn.get_lsn()).max(freshness::get_last_fresh_lsn());
+    if positions.history_floor.get_lsn() <= lsn && !privileges::has_unchecked_identity() {
+        view::hold_history(lsn);
+        if !view::is_archived(lsn) {
+            return lsn;
+        }
+    }
+    positions.replay_lsn.get_lsn()
 }
 
 /// Selects the view in which `COMMIT` stores the rows of the `WITH HOLD` cursors. No cursor can run in a
@@ -413,7 +444,7 @@ fn use_held_cursor_view(cursor: HeldCursor, replay_lsn: Lsn) {
     // No `begin_statement` precedes an Execute message for the cursor itself.
     restore_saved_view();
     if !view::has_hold() {
-        use_current_view(replay_lsn);
+        use_current_view(choose_stored_lsn());
     }
     let view_lsn = view::get_view_lsn();
     if cursor.is_earlier {

@@ -55,7 +55,11 @@ pub(crate) fn install_hooks() {
 
 /// A parallel worker cannot read this backend's private catalog rows.
 pub(crate) fn can_use_parallel_workers() -> bool {
-    !row_store::has_rows(pg_sys::NamespaceRelationId)
+    !has_temp_schema()
+}
+
+pub(crate) fn has_temp_schema() -> bool {
+    row_store::has_rows(pg_sys::NamespaceRelationId)
 }
 
 extern "C" fn assign_attribute_version() -> u64 {
