@@ -1,4 +1,4 @@
-# Statements that need no writer wait in a log outage right after DDL (open)
+# Statements that need no writer waited in a log outage right after DDL
 
 **Found by** an independent tester (a model) of the readers.
 
@@ -7,8 +7,14 @@
 
 **Cause.** Without a snapshot, such a statement moves the view to the replay LSN, and then needs catalog pages whose WAL storage lacks.
 
-**Not fixed.** The view would have to be an LSN that all shards have applied and whose history is retained. Keeping the session's previous view is not enough:
-it can be that of an `as_of`, in which [`COMMIT` lacks newer objects](bug-deferred-constraint-catalogs.md), and its history is no longer held. No fix was attempted.
+**Fix.** The reader already polls each shard twice a second, and now publishes the lowest applied LSN. In a session with temporary tables or such cursors, transaction control and `FETCH` use that LSN, or
+the session's last fresh one if it is later, so that all objects that the session has seen exist.
 
-**Tests.** `test_held_cursor_survives_a_log_outage_with_a_type_that_storage_lacks` and
-`test_commit_drops_a_temporary_table_after_ddl_that_storage_lacks` are expected failures.
+**Rejected.** The session's previous view can be that of an `as_of`, in which [`COMMIT` lacks newer objects](bug-deferred-constraint-catalogs.md). Asking storage in each statement would add its batch interval to it.
+
+**Limit.** A session that has itself run a statement between the DDL and the outage keeps that LSN, and can still wait.
+
+**Cost.** A held cursor can show a renamed enum label about half a second later.
+
+**Tests.** `test_commit_drops_a_temporary_table_after_ddl_that_storage_lacks` and `test_held_cursor_survives_a_log_outage_with_a_type_that_storage_lacks`. The second used to pause the storage nodes during
+the `FETCH`, so that no page of any LSN could be read. It now cuts them off from the log. `test_commit_drops_a_temporary_table_after_a_query_of_ddl_that_storage_lacks` is an expected failure.

@@ -6,11 +6,15 @@
 
 **Cause.** PostgreSQL computes all rows of a local input before the scan.
 
-**Fix.** A join gets no columnar path if a local input can fail, and the row path looks up its rows for fewer outer rows than the table has. The other input can still be a columnar scan.
+**Fix.** If PostgreSQL could look up rows of the table, scan nodes get its rows without the conditions that can fail, and evaluate those with [masks](scan-order-and-errors.md). That needs conditions that
+scan nodes support, no policy or barrier view, and a table without children or TOAST data of at most 32 MiB, whose rows are within `lakeshared.max_local_input_rows`.
 
-**Open.** With more outer rows, in `require` mode, and after a switch of plans, the input is still computed whole, as for PostgreSQL's hash join. Refusing those joins too
+Otherwise a join gets no columnar path if the row path looks up the input's rows for fewer outer rows than the table has. The other input can still be a columnar scan.
+
+**Open.** In that other case, with more outer rows, in `require` mode, and after a switch of plans, the input is still computed whole, as for PostgreSQL's hash join. Refusing those joins too
 would send the large table through PostgreSQL. Catching the error needs a subtransaction around a running subplan, whose state is undefined after an abort.
 
-**Cost.** Such a join runs in PostgreSQL. Not measured.
+**Cost.** Such a table is read sequentially, and more of its rows and columns are sent. In the other case, the join runs in PostgreSQL. Not measured.
 
-**Test.** `test_row_of_a_local_input_that_the_join_excludes_raises_no_error`. `test_row_of_a_local_input_that_many_lookups_skip_raises_no_error` is an expected failure.
+**Test.** `test_row_of_a_local_input_that_the_join_excludes_raises_no_error`, `test_scan_nodes_evaluate_the_filter_of_a_local_input_that_can_fail`, and
+`test_row_of_a_local_input_that_many_lookups_skip_raises_no_error`, whose last case is an expected failure.

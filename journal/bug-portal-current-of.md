@@ -11,6 +11,9 @@ A hook (patch 0507) gives those of the current row to `WHERE CURRENT OF`, or sea
 
 **Rejected.** Pages for all named portals: drivers use them to fetch large results in parts, and a prepared statement has one plan for all of its portals.
 
+**Regression.** An independent tester (a model) bound `(... LIMIT 1) UNION ALL` a join, and deleted the first branch's row from a row of the second. A finished `Limit` leaves its scan on a row, and PostgreSQL's
+own plans have that flaw below `Sort` or `Gather`. Patch 0017 treats that scan as inactive. A running columnar scan that reads the table and has no addresses raises `24000`.
+
 **Limit.** A query with a subquery or `ORDER BY` can still need `FOR UPDATE`. PostgreSQL documents that the success of such a cursor depends on its plan.
 
 **Cost.** Two more columns in the result of such a scan. Not measured.

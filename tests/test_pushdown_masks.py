@@ -179,6 +179,13 @@ def test_a_failing_join_key_raises_no_error_for_a_row_that_pages_exclude(session
     assert actual == get_outcome(session, sql, set())
 
 
+@pytest.mark.xfail(reason="a streaming join raises the error of a probe key", strict=False)
+def test_a_late_failing_join_key_matches_only_rows_with_its_other_keys(session):
+    template = """SELECT id, (SELECT count(*) FROM rules r
+        WHERE r.kind = l.dealer_id AND r.amount = l.balance / {}) FROM loans l WHERE id % 4 = 0"""
+    assert_rows_of_pages(session, template.format("l.divisor"), template.format("1"))
+
+
 def test_a_reducer_raises_no_error_for_a_row_that_a_correlated_condition_excludes(session):
     template = """SELECT sum((SELECT count(*) FROM attributes a
         WHERE a.owner_id = o.id AND a.kind <> o.skipped_kind AND {})) FROM owners o"""

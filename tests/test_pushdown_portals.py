@@ -2,6 +2,7 @@
 
 import os
 import socket
+from contextlib import suppress
 
 import pytest
 from psycopg import errors
@@ -116,5 +117,32 @@ def test_where_current_of_follows_fetch_from_a_bound_portal(connection):
 def test_where_current_of_fails_unless_the_portal_returns_rows_of_the_table(connection, sql):
     bind_portal(connection, sql)
     fetch_last_id(connection, 1)
+    with pytest.raises(errors.InvalidCursorState):
+        connection.execute("DELETE FROM events WHERE CURRENT OF ids")
+
+
+@pytest.mark.parametrize(
+    "second_branch",
+    [
+        "SELECT id FROM events WHERE id > 100 AND id NOT IN (SELECT id FROM fees)",
+        "(SELECT id FROM events WHERE id > 100 ORDER BY md5(name))",
+    ],
+)
+@pytest.mark.parametrize("mode", ["prefer", "off"])
+def test_where_current_of_skips_the_last_row_of_a_finished_limit(connection, mode, second_branch):
+    connection.execute(f"SET LOCAL lakeshared.columnar = {mode}")
+    first_branch = "(SELECT id FROM events WHERE id % 1000 = 5 LIMIT 1)"
+    bind_portal(connection, f"{first_branch} UNION ALL {second_branch}")
+    current_id = fetch_last_id(connection, 3)
+    with suppress(errors.InvalidCursorState), connection.transaction():
+        deleted_rows = connection.execute("DELETE FROM events WHERE CURRENT OF ids RETURNING id")
+        assert deleted_rows.fetchall() in ([], [(current_id,)])
+
+
+def test_where_current_of_fails_for_a_row_of_a_join_below_union_all(connection):
+    sql = """SELECT id FROM events WHERE id = 5
+        UNION ALL SELECT id FROM events WHERE id > 100 AND id NOT IN (SELECT id FROM fees)"""
+    bind_portal(connection, sql)
+    fetch_last_id(connection, 3)
     with pytest.raises(errors.InvalidCursorState):
         connection.execute("DELETE FROM events WHERE CURRENT OF ids")

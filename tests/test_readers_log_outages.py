@@ -95,6 +95,21 @@ def test_commit_drops_a_temporary_table_after_ddl_that_storage_lacks(cluster, st
         executor.submit(reader.execute, "COMMIT").result(timeout=5)
 
 
+@pytest.mark.xfail(reason="COMMIT keeps the LSN of the session's last query", strict=False)
+def test_commit_drops_a_temporary_table_after_a_query_of_ddl_that_storage_lacks(
+    cluster, storage_link, reader
+):
+    reader.execute("BEGIN; CREATE TEMP TABLE results ON COMMIT DROP AS TABLE events")
+    with cluster.connect() as writer, ThreadPoolExecutor() as executor, ExitStack() as stack:
+        writer.execute("BEGIN; CREATE TABLE unrelated ()")
+        storage_link.is_blocked = True
+        stack.callback(setattr, storage_link, "is_blocked", False)
+        writer.execute("COMMIT")
+        reader.execute("SET LOCAL work_mem = '5MB'")
+        stack.enter_context(pause_processes([node.pid for node in cluster.list_nodes("log")]))
+        executor.submit(reader.execute, "COMMIT").result(timeout=5)
+
+
 def test_held_cursor_survives_a_log_outage_with_a_type_that_storage_lacks(
     cluster, storage_link, reader
 ):

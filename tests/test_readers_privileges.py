@@ -168,6 +168,18 @@ def test_only_a_revocation_stops_a_cursor_on_a_truncated_table(scenario, begin, 
             REVOKE SET ON PARAMETER lakeshared.as_of FROM PUBLIC, pg_database_owner""")
 
 
+@pytest.mark.xfail(reason="the current privileges are read in the newest view")
+def test_current_privileges_keep_a_cursor_on_a_truncated_table(scenario):
+    scenario.run_on_writer("GRANT SET ON PARAMETER lakeshared.current_privileges TO {user}")
+    scenario.run_on_writer(GRANT_AS_OF + "; TRUNCATE counter")
+    scenario.reader.execute("SET lakeshared.current_privileges = on")
+    scenario.set_as_of()
+    scenario.reader.execute("BEGIN; DECLARE counts CURSOR FOR TABLE counter")
+    scenario.run_on_writer("ALTER ROLE {user} CONNECTION LIMIT 9")
+    assert scenario.read_secret() == [(500,)]
+    assert scenario.reader.execute("FETCH counts").fetchall() == [(0,)]
+
+
 def test_role_of_an_earlier_position_is_not_kept(scenario):
     scenario.run_on_writer(GRANT_AS_OF + "; REVOKE {group} FROM {user}")
     scenario.set_as_of()

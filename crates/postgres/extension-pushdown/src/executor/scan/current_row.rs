@@ -10,12 +10,12 @@ use pgrx::prelude::*;
 
 use super::{ColumnarScan, Phase};
 use crate::executor::rows::OutputLayout;
-use crate::executor::{get_scan, is_columnar_scan};
-use crate::nodes::{Expr, Pointer};
+use crate::executor::{get_scan, is_columnar_scan, raise_error};
+use crate::nodes::{Expr, Pointer, get_relation_name};
 use crate::source::Input;
 use crate::translate::{TABLE_OID_ATTRIBUTE, TUPLE_ID_ATTRIBUTE};
 
-/// PostgreSQL's search of a plan for the scan of a table. It does not raise an error.
+/// PostgreSQL's search of a plan for the scan of a table.
 type ScanSearch = unsafe extern "C-unwind" fn(*mut PlanState, Oid, *mut bool) -> *mut ScanState;
 type CursorScanHook =
     unsafe extern "C-unwind" fn(*mut PlanState, Oid, *mut bool, ScanSearch) -> *mut ScanState;
@@ -92,7 +92,10 @@ unsafe extern "C-unwind" fn find_table_scan(
         let scan = get_scan(node.cast());
         match &scan.fragment.source.input {
             _ if scan.get_row_path_reason().is_some() => {
-                search(scan.row_plan.as_ptr(), table_oid, has_pending_rescan)
+                let row_plan = scan.row_plan.as_ptr();
+                pg_sys::ffi::pg_guard_ffi_boundary(|| {
+                    search(row_plan, table_oid, has_pending_rescan)
+                })
             }
             Input::Table(table)
                 if scan.has_identity_outputs() && table.leaf_oids.contains(&table_oid) =>
@@ -105,12 +108,26 @@ unsafe extern "C-unwind" fn find_table_scan(
                 };
                 Pointer::allocate(state).as_ptr()
             }
+            // A scan of the table in another branch of `UNION ALL` would report that it has no row.
+            _ if scan.may_return_row_of(table_oid) => raise_error(
+                PgSqlErrorCode::ERRCODE_INVALID_CURSOR_STATE,
+                format!(
+                    "the cursor is not a simply updatable scan of table \"{}\"",
+                    get_relation_name(table_oid)
+                ),
+            ),
             _ => ptr::null_mut(),
         }
     }
 }
 
 impl ColumnarScan {
+    fn may_return_row_of(&self, table_oid: Oid) -> bool {
+        matches!(self.phase, Phase::Streaming(_))
+            && (self.fragment.source.list_tables().iter())
+                .any(|table| table.leaf_oids.contains(&table_oid))
+    }
+
     fn has_identity_outputs(&self) -> bool {
         // SAFETY: The scan slot has a descriptor.
         let descriptor = unsafe { &*(*self.node.read().ss.ss_ScanTupleSlot).tts_tupleDescriptor };
