@@ -162,11 +162,42 @@ def test_row_of_a_local_input_that_the_join_excludes_raises_no_error(session):
     assert session.execute(sql).fetchall() == [(1,)]
 
 
-@pytest.mark.xfail(reason="the row path looks up more rows than the local input has")
-def test_row_of_a_local_input_that_many_lookups_skip_raises_no_error(session):
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "100 / divisor < 0",
+        "100 / divisor < 0 AND rates.id <> 3 AND sqrt(divisor + 99) > 1",
+        pytest.param(
+            "pg_has_role('pg_monitor', CASE WHEN 100 / divisor < 0 THEN 'member' END)",
+            marks=pytest.mark.xfail(reason="only PostgreSQL can evaluate the filter"),
+        ),
+    ],
+)
+def test_row_of_a_local_input_that_many_lookups_skip_raises_no_error(session, condition):
     session.execute("""CREATE TEMP TABLE rates (id int PRIMARY KEY, divisor int);
         INSERT INTO rates SELECT id, id - 99 FROM generate_series(0, 5000) id; ANALYZE rates;
         SET enable_hashjoin = off; SET enable_mergejoin = off""")
-    sql = """SELECT count(*) FROM payments JOIN rates ON rates.id = payments.id % 10
-        WHERE 100 / divisor < 0"""
+    sql = f"SELECT count(*) FROM payments JOIN rates ON rates.id = payments.id % 10 AND {condition}"
     assert_outcome_of_pages(session, sql)
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT divisor, count(*) FROM payments JOIN rates ON {} GROUP BY 1",
+        "SELECT count(*), count(rates.*), max(name) FROM payments LEFT JOIN rates ON {}",
+        "SELECT count(*) FROM payments WHERE NOT EXISTS (SELECT FROM rates WHERE {})",
+        "SELECT payments.id FROM payments WHERE EXISTS (SELECT FROM rates WHERE {})",
+    ],
+)
+def test_scan_nodes_evaluate_the_filter_of_a_local_input_that_can_fail(session, template):
+    session.execute("""CREATE TEMP TABLE rates (id int PRIMARY KEY, divisor int, name text);
+        INSERT INTO rates SELECT id, id - 99, id FROM generate_series(0, 5000) id; ANALYZE rates;
+        SET enable_hashjoin = off; SET enable_mergejoin = off""")
+    condition = "rates.id = payments.id % {} AND 1000 / divisor < -10 AND name::int <> 20"
+    sql = template.format(condition.format(90))
+    assert assert_outcome_of_pages(session, sql).rows
+    [scan] = list_columnar_scans(session, sql)
+    assert "InitPlan" in scan["Relations"] and "Row Path Reason" not in scan
+    outcome = assert_outcome_of_pages(session, template.format(condition.format(100)))
+    assert outcome.sqlstate == "22012"
