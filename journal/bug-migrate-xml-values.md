@@ -13,10 +13,15 @@ and another tester (a model) showed that it missed nested domains.
 derives the path to every `xml`, `tsquery` or extension's value through domains, arrays, composite types, ranges and multiranges. An extension's type is tested unless its output function is known to be exact,
 by its default equality or else by its bytes. Both commands name the column, and print an `UPDATE` that accepts the change.
 
+The schema's dump changes constants in the same way, and with them generated columns and materialized views. No SQL evaluates a stored expression's constant, so the cut-over compares its bytes on both servers.
+
+**Open.** That misses a constant inside a literal of a composite type, a range or a user's array type, whose bytes contain OIDs at offsets that depend on the value.
+`test_composite_constant_with_an_inexact_text_form_is_kept` is an expected failure.
+
 **Rejected.** Casting a whole column's text back to its type would run the constraints of users' domains as a superuser. Hashing the binary form fails for `seg`, which has none.
 Binary replication is no alternative, because `xml_send` also rewrites the declaration. Copying those tables again during the cut-over was rejected: an interruption would leave a subscribed table empty.
 
 **Cost.** A database with such values must rewrite them first. `check` reads the tables with a tested column, and the cut-over compares them even with `--comparison-jobs 0`.
 
-**Test.** `test_xml_values_that_the_copy_would_change_are_refused`, `test_check_names_each_column_with_an_inexact_text_form` and
+**Test.** `test_xml_values_that_the_copy_would_change_are_refused`, `test_check_names_each_column_with_an_inexact_text_form`, `test_cut_over_refuses_a_constant_that_the_dump_has_changed` and
 `test_cut_over_refuses_a_value_with_an_inexact_text_form` in `tests/test_migrate_schemas.py`.

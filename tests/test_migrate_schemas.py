@@ -385,6 +385,35 @@ def test_cut_over_refuses_a_value_with_an_inexact_text_form(
     migration.check_equal_rows('SELECT tsquerysend("Query") FROM searches')
 
 
+def test_cut_over_refuses_a_constant_that_the_dump_has_changed(cluster, stock_dsn):
+    definitions = f"""CREATE OR REPLACE VIEW searches AS SELECT 'a & (b & c)'::tsquery AS query;
+        ALTER TABLE contracts ALTER body SET DEFAULT {DECLARED_XML};
+        CREATE OR REPLACE FUNCTION get_width() RETURNS seg RETURN '1.2345678'::seg"""
+    schema = f"""CREATE EXTENSION seg; CREATE TABLE contracts (id int PRIMARY KEY, body xml);
+        CREATE VIEW exact AS SELECT '!é:*A & b <2> c | d'::tsquery, '{{<a/>,NULL}}'::xml[] AS body,
+            '<1 ..'::seg, NULL::xml, ''::tsquery AS empty, '{{a|b,c}}'::tsquery[] AS queries;
+        {definitions}"""
+    migration = Migration(cluster, stock_dsn, "inexact_constants", schema)
+    migration.run_command("start")
+    with pytest.raises(RuntimeError, match="another xml, tsquery or seg constant") as error:
+        migration.run_command("cut-over")
+    for name in ["view public.searches", "column body of table", "function public.get_width"]:
+        assert name in str(error.value)
+    run_sql(migration.target, definitions)
+    migration.run_command("cut-over")
+    migration.check_equal_rows("SELECT tsquerysend(query), seg_lower(get_width()) FROM searches")
+
+
+@pytest.mark.xfail(reason="the bytes of a composite value are not compared", raises=AssertionError)
+def test_composite_constant_with_an_inexact_text_form_is_kept(cluster, stock_dsn):
+    schema = """CREATE TYPE search AS (query tsquery);
+        CREATE VIEW searches AS SELECT '("a & (b & c)")'::search"""
+    migration = Migration(cluster, stock_dsn, "composite_constant", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    migration.check_equal_rows("SELECT tsquerysend((search).query) FROM searches")
+
+
 def test_triggers_policies_and_unvalidated_constraints_do_not_affect_the_copy(cluster, stock_dsn):
     schema = """
         CREATE ROLE app; CREATE DOMAIN quantity int;

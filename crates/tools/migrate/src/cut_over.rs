@@ -137,6 +137,7 @@ impl<'a> CutOver<'a> {
             self.options.ignores_schema_changes || migration.has_same_definitions(record)?,
             "the source's schema has changed since the start, or the database's settings or privileges have; make the same changes on the cluster, run `lakeshared migrate start` again, and pass --ignore-schema-changes"
         );
+        migration.compare_schema_constants()?;
         match migration.get_status()?.pending_tables.first() {
             Some(name) => {
                 bail!("table {name} is not copied yet; `lakeshared migrate start` waits for it")
