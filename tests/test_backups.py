@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness.cluster import get_program, list_paths, run_program
+from harness.cluster import get_program, list_paths, run_program, wait_until
 from harness.copies import flip_bit, write_backup_config, write_config_copy
 from harness.store_proxy import record_store_requests
 
@@ -84,6 +84,23 @@ def test_backups_share_files_and_never_reuse_a_deleted_name(cluster):
     assert int(re.search(r"Copied (\d+) files", output)[1]) > 0
     [new_path] = list_images(cluster, "shared")
     assert new_path != old_path
+
+
+def test_backup_succeeds_if_an_overlapping_one_takes_its_name(cluster):
+    direct_path = write_backup_config(cluster, "overlapping")
+    other_outputs = []
+
+    def run_other_backup(request):
+        if request.method == "PUT" and request.path.endswith("/snapshots") and not other_outputs:
+            other_outputs.append(None)
+            other_outputs[0] = cluster.run_admin_command("backup", f"--to={direct_path}")
+        return True
+
+    with record_store_requests(cluster, run_other_backup) as (proxied_path, _):
+        write_config_copy(proxied_path, proxied_path, prefix="overlapping")
+        assert "Backed up" in run_backup(cluster, proxied_path)
+        wait_until(lambda: other_outputs[0], "the other backup has succeeded")
+    assert "No problem found" in run_program("lakeshared", "verify", f"--config={direct_path}")
 
 
 def test_cluster_with_the_same_id_is_refused(cluster):

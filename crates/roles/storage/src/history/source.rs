@@ -151,7 +151,11 @@ impl HistorySource {
                 self.manifests.clone(),
                 verified_files,
             );
-            if !matches!(result, Err(LakeError::OvertakenBackup)) {
+            // An overlapping backup at the same LSN can have taken the name.
+            if !matches!(
+                result,
+                Err(LakeError::OvertakenBackup | LakeError::DuplicateSnapshot(_))
+            ) {
                 return result;
             }
         }
