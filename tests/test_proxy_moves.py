@@ -337,6 +337,22 @@ def test_literal_changes_only_if_postgresql_analyzes_again(
             assert session.pgconn.exec_prepared(b"hour", []).get_value(0, 0) == expected_hour
 
 
+@pytest.mark.parametrize("has_later_move", [False, True])
+def test_discarded_plans_take_the_current_time_zone_after_a_move(connect, has_later_move):
+    session = connect()
+    session.execute("SET TimeZone = 'Asia/Tokyo'")
+    query = b"SELECT extract(hour FROM timestamptz '2027-01-01' AT TIME ZONE 'UTC')"
+    session.pgconn.prepare(b"hour", query)
+    session.pgconn.prepare(b"utility", b"SHOW TimeZone")
+    session.execute("SET TimeZone = UTC")
+    close_server_connection(connect)
+    session.execute("DISCARD PLANS")
+    if has_later_move:
+        close_server_connection(connect)
+    assert session.pgconn.exec_prepared(b"hour", []).get_value(0, 0) == b"0"
+    assert session.pgconn.exec_prepared(b"utility", []).get_value(0, 0) == b"UTC"
+
+
 def test_failed_deallocation_keeps_a_moved_statement(connect):
     client = connect().pgconn
     client.prepare(b"kept", b"SELECT 7")

@@ -48,6 +48,7 @@ unsafe extern "C-unwind" {
     static mut parsed_statement_hook: StatementHook;
     static mut reanalysis_start_hook: StatementHook;
     static mut reanalysis_end_hook: StatementHook;
+    static mut discard_plans_hook: Option<extern "C-unwind" fn()>;
     static mut prepared_queries: *mut pg_sys::HTAB;
 }
 
@@ -57,7 +58,18 @@ pub(super) fn install_hooks() {
         parsed_statement_hook = Some(record_parse);
         reanalysis_start_hook = Some(start_analysis);
         reanalysis_end_hook = Some(end_analysis);
+        discard_plans_hook = Some(discard_restored_conditions);
     }
+}
+
+/// `DISCARD PLANS` would have invalidated each analysis of the previous backend.
+#[pg_guard]
+extern "C-unwind" fn discard_restored_conditions() {
+    CONTEXTS.with_borrow_mut(|contexts| {
+        for context in contexts.values_mut() {
+            context.restored_conditions = None;
+        }
+    });
 }
 
 fn get_value(name: &CStr) -> CString {
