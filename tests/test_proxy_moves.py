@@ -1,6 +1,7 @@
 """A session that moves keeps its state or ends, and a reused connection admits no other login."""
 
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from functools import partial
@@ -10,7 +11,7 @@ import pytest
 from psycopg import errors, pq
 
 from harness.cluster import wait_until
-from harness.wire_protocol import SYNC, build_query, read_message, send_messages
+from harness.wire_protocol import SYNC, TERMINATE, build_query, read_message, send_messages
 from harness.writer import pause_processes, wait_for_wait_event
 
 ALLOW_RULE = "host all all all scram-sha-256\n"
@@ -411,6 +412,36 @@ def test_requests_before_the_end_of_the_stream_are_answered(connect):
     requests = [build_query("SELECT 1")] * 50
     replies = exchange_until_closed(connect(sslmode="disable"), requests, ends_stream=True)
     assert b"".join(kind for kind, _ in replies) == b"TDCZ" * 50
+
+
+def test_waiting_request_does_not_run_after_its_client_has_given_up(writer, connect, role):
+    writer.execute(f"CREATE TABLE {role} (id int); GRANT INSERT ON {role} TO {role}")
+    session, blocker = connect(sslmode="disable"), connect()
+    blocker.execute("BEGIN")
+    with socket.fromfd(session.fileno(), socket.AF_INET, socket.SOCK_STREAM) as stream:
+        send_messages(stream, [build_query(f"INSERT INTO {role} VALUES (1)")])
+        # This is the driver's timeout.
+        time.sleep(3)
+    [(kind, body)] = exchange_until_closed(session, [TERMINATE], ends_stream=True)
+    assert kind == b"E" and b"the client disconnected" in body
+    blocker.close()
+    connect().close()
+    assert writer.execute(f"TABLE {role}").fetchall() == []
+
+
+def test_waiting_request_that_is_pipelined_with_the_end_of_the_stream_runs(connect):
+    session, blocker = connect(sslmode="disable"), connect()
+    blocker.execute("BEGIN")
+    with socket.fromfd(session.fileno(), socket.AF_INET, socket.SOCK_STREAM) as stream:
+        # The request and the end of the stream leave in one segment.
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        send_messages(stream, [build_query("SELECT 1"), TERMINATE])
+        stream.shutdown(socket.SHUT_WR)
+        blocker.execute("SELECT pg_sleep(2); COMMIT")
+        stream.settimeout(120)
+        with stream.makefile("rb") as input_file:
+            replies = list(iter(partial(read_message, input_file), None))
+    assert b"".join(kind for kind, _ in replies) == b"TDCZ"
 
 
 def test_client_cannot_send_the_message_of_a_move(connect):

@@ -1,6 +1,6 @@
 //! A buffered connection that carries PostgreSQL's messages without decoding them.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
@@ -19,6 +19,8 @@ const MIN_READ_BYTES: usize = 2 << 10;
 const MAX_READ_BYTES: usize = 128 << 10;
 /// No more is read for a peer that has this much unsent.
 const MAX_UNSENT_BYTES: usize = 128 << 10;
+/// The end of a stream is not noticed behind more unprocessed input than this.
+const MAX_READ_AHEAD_BYTES: usize = 128 << 10;
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static> Stream for T {}
@@ -98,13 +100,27 @@ impl Channel {
                 }
                 return Poll::Ready(Ok(message));
             }
-            self.input.reserve(self.read_bytes);
-            self.read_bytes =
-                match ready!(pin!(self.stream.read_buf(&mut self.input)).poll(context))? {
-                    0 => return Poll::Ready(Err(io::Error::from(ErrorKind::UnexpectedEof).into())),
-                    byte_count => (2 * byte_count).clamp(MIN_READ_BYTES, MAX_READ_BYTES),
-                };
+            ready!(self.poll_input(context))?;
         }
+    }
+
+    fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.input.reserve(self.read_bytes);
+        self.read_bytes = match ready!(pin!(self.stream.read_buf(&mut self.input)).poll(context))? {
+            0 => return Poll::Ready(Err(ErrorKind::UnexpectedEof.into())),
+            byte_count => (2 * byte_count).clamp(MIN_READ_BYTES, MAX_READ_BYTES),
+        };
+        Poll::Ready(Ok(()))
+    }
+
+    /// Returns once the peer's stream has ended or failed. Its messages stay in the buffer.
+    pub(crate) async fn wait_for_input_end(&mut self) {
+        while self.input.len() < MAX_READ_AHEAD_BYTES {
+            if poll_fn(|context| self.poll_input(context)).await.is_err() {
+                return;
+            }
+        }
+        pending().await
     }
 
     pub(crate) fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {

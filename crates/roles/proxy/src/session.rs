@@ -2,7 +2,7 @@
 //!
 //! No request is ever sent twice: if a server connection fails, the client's is closed too.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::ErrorKind;
 use std::os::fd::RawFd;
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use lakeshared_config::Role;
 use lakeshared_net::{PEER_CHECK_INTERVAL, PeerState, read_peer_state, session_move};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Proxy;
 use crate::backend::{Backend, CancelTarget, Parameters, record_parameter};
@@ -31,6 +31,10 @@ use crate::tracker::Tracker;
 /// After this time, a waiter no longer depends on the client whose export has not ended.
 const EXPORT_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A client whose stream ends this soon after a request has not waited for the reply.
+const MAX_PIPELINED_END_DELAY: Duration = Duration::from_millis(100);
+/// A request that gets a connection within this time runs in any case, as it would without a proxy.
+const MIN_ABANDONED_WAIT: Duration = Duration::from_secs(1);
 
 /// Repeats `operation` on a server of `role` after each transient error, for `proxy.wait_timeout`.
 pub(crate) async fn retry_on_servers<T, F: Future<Output = Result<T>>>(
@@ -81,6 +85,17 @@ async fn wait_for_lost_host(socket: RawFd) -> ProxyError {
             return build_error(CONNECTION_FAILURE, "the server's host does not answer");
         }
     }
+}
+
+/// Returns if `client` gives up waiting for the reply to the request that it has just sent. That request
+/// could otherwise overwrite what the application has written since.
+async fn wait_for_abandonment(client: &mut Channel) {
+    let start_time = Instant::now();
+    client.wait_for_input_end().await;
+    if start_time.elapsed() <= MAX_PIPELINED_END_DELAY {
+        return pending().await;
+    }
+    sleep_until(start_time + MIN_ABANDONED_WAIT).await
 }
 
 struct Attachment {
@@ -182,32 +197,46 @@ impl Session<'_> {
     }
 
     async fn attach_server(&mut self) -> Result<Attachment> {
+        let connect = |server| {
+            Self::connect_to_server(
+                self.proxy,
+                self.role,
+                &self.login,
+                self.login_hash,
+                &self.state,
+                server,
+            )
+        };
         let attachment = tokio::select! {
-            result = Box::pin(retry_on_servers(self.proxy, self.role, |server| self.connect_to_server(server))) => result?,
+            biased;
+            () = wait_for_abandonment(self.client) => {
+                return Err(build_error("57014", "the client disconnected while its request waited for a server connection"));
+            }
             () = self.cancel_target.wait_cancellation.notified() => {
                 return Err(build_error("57014", "the statement was canceled while it waited for a server connection"));
             }
+            result = Box::pin(retry_on_servers(self.proxy, self.role, connect)) => result?,
         };
         *self.cancel_target.key.lock().await = Some(attachment.backend.cancel_key);
         self.report_parameters(&attachment.backend);
         Ok(attachment)
     }
 
-    async fn connect_to_server(&self, server: Arc<Server>) -> Result<Attachment> {
+    async fn connect_to_server(
+        proxy: &Proxy,
+        role: Role,
+        login: &Arc<Login>,
+        login_hash: u64,
+        state: &SavedState,
+        server: Arc<Server>,
+    ) -> Result<Attachment> {
         let (slot, previous_backend) = tokio::select! {
-            grant = server.pool.acquire_slot(self.login_hash) => grant,
-            () = self.proxy.servers.wait_for_alternative(&server), if self.role == Role::Reader => {
+            grant = server.pool.acquire_slot(login_hash) => grant,
+            () = proxy.servers.wait_for_alternative(&server), if role == Role::Reader => {
                 return Err(build_error(TOO_MANY_CONNECTIONS, "the reader has no free connection"));
             }
         };
-        let backend = restore_session(
-            self.proxy,
-            &server,
-            &self.login,
-            &self.state,
-            previous_backend,
-        )
-        .await?;
+        let backend = restore_session(proxy, &server, login, state, previous_backend).await?;
         Ok(Attachment {
             server,
             backend,
