@@ -11,7 +11,15 @@ import pytest
 from psycopg import errors, pq
 
 from harness.cluster import wait_until
-from harness.wire_protocol import SYNC, TERMINATE, build_query, read_message, send_messages
+from harness.wire_protocol import (
+    SYNC,
+    TERMINATE,
+    build_execution,
+    build_parse,
+    build_query,
+    read_message,
+    send_messages,
+)
 from harness.writer import pause_processes, wait_for_wait_event
 
 ALLOW_RULE = "host all all all scram-sha-256\n"
@@ -442,6 +450,21 @@ def test_waiting_request_that_is_pipelined_with_the_end_of_the_stream_runs(conne
         with stream.makefile("rb") as input_file:
             replies = list(iter(partial(read_message, input_file), None))
     assert b"".join(kind for kind, _ in replies) == b"TDCZ"
+
+
+@pytest.mark.parametrize("name", ["", "named"])
+def test_session_moves_after_a_preparation_without_a_sync(connect, name):
+    """These are the messages of asyncpg's `prepare()`."""
+    session = connect(sslmode="disable")
+    with socket.fromfd(session.fileno(), socket.AF_INET, socket.SOCK_STREAM) as stream:
+        stream.settimeout(120)
+        describe = (b"D", f"S{name}\0".encode())
+        send_messages(stream, [build_parse(name, "SELECT 1"), describe, (b"H", b"")])
+        with stream.makefile("rb") as input_file:
+            assert [read_message(input_file)[0] for _ in range(3)] == [b"1", b"t", b"T"]
+    close_server_connection(connect)
+    replies = exchange_until_closed(session, [*build_execution(name), SYNC, TERMINATE])
+    assert b"".join(kind for kind, _ in replies) == b"2DCZ"
 
 
 def test_client_cannot_send_the_message_of_a_move(connect):
