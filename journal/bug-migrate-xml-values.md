@@ -13,6 +13,9 @@ and another tester (a model) showed that it missed nested domains.
 derives the path to every `xml`, `tsquery` or extension's value through domains, arrays, composite types, ranges and multiranges. An extension's type is tested unless its output function is known to be exact,
 by its default equality or else by its bytes. Both commands name the column, and print an `UPDATE` that accepts the change.
 
+A new tester (a model) found two faults in the first version. It unwrapped one domain at a time, and the cast to an inner one ran its constraints as the superuser; it now casts to the first type that is no domain.
+And it missed `jsonpath`, whose text omits the parentheses of `(@.a - @.b).abs()`, and so changes its meaning.
+
 The schema's dump changes constants in the same way, and with them generated columns and materialized views. No SQL evaluates a stored expression's constant, so the cut-over compares its bytes on both servers.
 
 **Open.** That misses a constant inside a literal of a composite type, a range or a user's array type, whose bytes contain OIDs at offsets that depend on the value.

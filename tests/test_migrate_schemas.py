@@ -334,6 +334,7 @@ DECLARED_XML = """'<?xml version="1.0"?><loan/>'::xml"""
 # A type, a value with an exact text form, and one with an inexact text form.
 INEXACT_VALUES = [
     ("tsquery", "'a & b & c'", "'a & (b & c)'"),
+    ("jsonpath", "'$ ? (@.a - @.b > 1e2)'", "'$ ? ((@.a - @.b).abs() > 5)'"),
     ("seg", "'1.5 .. 2.5'", "'1.2345678'"),
     ("letter", "ROW(NULL, '')", f"ROW({DECLARED_XML}, NULL)"),
     ("document[]", "ARRAY['<loan/>', NULL]::xml[]", f"ARRAY[[NULL::xml], [{DECLARED_XML}]]"),
@@ -363,8 +364,8 @@ def test_check_names_each_column_with_an_inexact_text_form(cluster, stock_dsn):
     migration.run_command("cut-over")
     migration.check_equal_rows(
         "SELECT id, tsquerysend(value) FROM items0 ORDER BY id",
-        "SELECT id, seg_lower(value)::float8 FROM items1 ORDER BY id",
-        'SELECT id, (value)."Body"::text FROM items2 ORDER BY id',
+        "SELECT id, seg_lower(value)::float8 FROM items2 ORDER BY id",
+        'SELECT id, (value)."Body"::text FROM items3 ORDER BY id',
     )
 
 
@@ -385,9 +386,22 @@ def test_cut_over_refuses_a_value_with_an_inexact_text_form(
     migration.check_equal_rows('SELECT tsquerysend("Query") FROM searches')
 
 
+def test_check_of_text_forms_runs_no_constraint_of_a_domain(cluster, stock_dsn):
+    schema = """CREATE DOMAIN document xml NOT NULL; CREATE DOMAIN contract document;
+        CREATE DOMAIN contracts contract[]; CREATE TYPE attachment AS (body contract);
+        CREATE TABLE loans (id int PRIMARY KEY, drafts contracts, attachment attachment);
+        INSERT INTO loans VALUES (1, '{<loan/>}', NULL);
+        ALTER DOMAIN document ADD CHECK (VALUE IS NULL) NOT VALID"""
+    migration = Migration(cluster, stock_dsn, "nested_domains", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    migration.check_equal_rows("SELECT loans::text FROM loans")
+
+
 def test_cut_over_refuses_a_constant_that_the_dump_has_changed(cluster, stock_dsn):
     definitions = f"""CREATE OR REPLACE VIEW searches AS SELECT 'a & (b & c)'::tsquery AS query;
         ALTER TABLE contracts ALTER body SET DEFAULT {DECLARED_XML};
+        CREATE OR REPLACE VIEW rules AS SELECT '$ ? ((1 - @).abs() > 5)'::jsonpath;
         CREATE OR REPLACE FUNCTION get_width() RETURNS seg RETURN '1.2345678'::seg"""
     schema = f"""CREATE EXTENSION seg; CREATE TABLE contracts (id int PRIMARY KEY, body xml);
         CREATE VIEW exact AS SELECT '!é:*A & b <2> c | d'::tsquery, '{{<a/>,NULL}}'::xml[] AS body,
@@ -395,9 +409,9 @@ def test_cut_over_refuses_a_constant_that_the_dump_has_changed(cluster, stock_ds
         {definitions}"""
     migration = Migration(cluster, stock_dsn, "inexact_constants", schema)
     migration.run_command("start")
-    with pytest.raises(RuntimeError, match="another xml, tsquery or seg constant") as error:
+    with pytest.raises(RuntimeError, match="jsonpath, xml, tsquery or seg constant") as error:
         migration.run_command("cut-over")
-    for name in ["view public.searches", "column body of table", "function public.get_width"]:
+    for name in ["public.searches", "column body of table", "public.rules", "public.get_width"]:
         assert name in str(error.value)
     run_sql(migration.target, definitions)
     migration.run_command("cut-over")

@@ -1,5 +1,7 @@
 //! The reasons for which a migration cannot start.
 
+use anyhow::Context;
+
 use crate::text_forms::TextFormChecks;
 use crate::{Migration, Phase};
 
@@ -90,11 +92,19 @@ impl Migration {
         tables.retain(|table| checks.contains_table(table) && !table.has_planned_user_code);
         let mut problems = Vec::new();
         for table in tables {
-            let failed_check: Option<usize> = self.source.query_value(&format!(
-                "SELECT {} FROM ONLY {}",
-                checks.build_aggregate(&table),
-                table.quote_name()
-            ))?;
+            let failed_check: Option<usize> = self
+                .source
+                .query_value(&format!(
+                    "SELECT {} FROM ONLY {}",
+                    checks.build_aggregate(&table),
+                    table.quote_name()
+                ))
+                .with_context(|| {
+                    format!(
+                        "cannot test the text form of the values in table {}",
+                        table.display_name
+                    )
+                })?;
             if let Some(index) = failed_check {
                 let description = checks.describe_failure(&table, index);
                 problems.push(format!("in table {}, {description}", table.display_name));

@@ -14,7 +14,8 @@ WITH trees (classid, objid, tree) AS (
 ), constants AS (
     SELECT classid, objid, regexp_matches(tree, (
         SELECT format(':consttype (?:%s) [^][{}]* \[ ([-0-9 ]+) \]', string_agg(oid::text, '|')) FROM pg_type
-        WHERE oid IN ('xml'::regtype, 'xml[]'::regtype, 'tsquery'::regtype, 'tsquery[]'::regtype)
+        WHERE oid IN ('xml'::regtype, 'xml[]'::regtype, 'tsquery'::regtype, 'tsquery[]'::regtype,
+                'jsonpath'::regtype, 'jsonpath[]'::regtype)
             OR typoutput::oid IN (SELECT oid FROM pg_proc WHERE prosrc = 'seg_out')
     ), 'g') AS captures FROM trees
 )

@@ -47,7 +47,7 @@ impl ColumnCheck {
             base => (format!("a {base} value becomes another one"), text),
         };
         format!(
-            "{change} in the copy of column {name}, which uses the text form; store it in another type, or accept the change with: UPDATE ONLY {} SET {name} = {text}::{type_name} WHERE {name} IS DISTINCT FROM NULL",
+            "{change} in the copy of column {name}, which uses the text form; replace the value, or accept the change with: UPDATE ONLY {} SET {name} = {text}::{type_name} WHERE {name} IS DISTINCT FROM NULL",
             table.display_name
         )
     }
@@ -115,7 +115,7 @@ impl Migration {
         });
         ensure!(
             objects.is_empty(),
-            "the cluster has another xml, tsquery or seg constant than the source, because a dump uses the text form; repeat the original definition on the cluster for: {}",
+            "the cluster has another jsonpath, xml, tsquery or seg constant than the source, because a dump uses the text form; repeat the original definition on the cluster for: {}",
             Vec::from_iter(objects.into_iter().map(|object| object.description)).join(", ")
         );
         Ok(())

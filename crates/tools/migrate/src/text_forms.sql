@@ -1,7 +1,13 @@
 -- Each copied column whose type contains a type with an inexact text form, and the condition that is
 -- true for a row in which the copy would change such a value.
-WITH RECURSIVE components (type_oid, component_oid, expression) AS (
-    SELECT oid, typbasetype, format('value::%s', format_type(typbasetype, -1)) FROM pg_type WHERE typtype = 'd'
+WITH RECURSIVE domains (type_oid, ancestor_oid) AS (
+    SELECT oid, typbasetype FROM pg_type WHERE typtype = 'd'
+    UNION ALL
+    SELECT type_oid, typbasetype FROM domains JOIN pg_type ON oid = ancestor_oid WHERE typtype = 'd'
+), components (type_oid, component_oid, expression) AS (
+    -- A cast to another domain would run its constraints as the superuser.
+    SELECT type_oid, oid, format('value::%s', format_type(oid, -1))
+    FROM domains JOIN pg_type ON oid = ancestor_oid WHERE typtype <> 'd'
     UNION ALL
     SELECT typarray, oid, 'unnest(value)' FROM pg_type WHERE typarray <> 0
     UNION ALL
@@ -19,7 +25,8 @@ WITH RECURSIVE components (type_oid, component_oid, expression) AS (
                 WHERE opcdefault AND amname IN ('btree', 'hash')) AND typarray <> 0
             THEN 'ARRAY[value] <> ARRAY[format(''%%s'', value)::%s]'
         ELSE 'record_image_ne(ROW(value), ROW(format(''%%s'', value)::%s))' END, format_type(oid, -1))
-    FROM pg_type WHERE oid IN ('xml'::regtype, 'tsquery'::regtype) OR oid >= 16384 AND typtype = 'b'
+    FROM pg_type WHERE oid IN ('xml'::regtype, 'tsquery'::regtype, 'jsonpath'::regtype)
+        OR oid >= 16384 AND typtype = 'b'
         -- The text of an extension's type counts as inexact unless its output function is listed.
         AND typoutput::oid NOT IN (SELECT oid FROM pg_proc WHERE prosrc IN ('array_out', 'textout', 'hstore_out',
             'cube_out', 'ltree_out', 'lquery_out', 'ltxtq_out', 'bqarr_out', 'vector_out', 'halfvec_out', 'sparsevec_out'))
