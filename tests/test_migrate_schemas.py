@@ -189,6 +189,23 @@ def test_view_is_refreshed_after_its_input_whatever_the_scan_is(cluster, stock_d
     assert run_sql(migration.target, "SELECT * FROM columnar, tid, sample") == [(7, 7, 7)]
 
 
+@pytest.mark.parametrize("setting", ["jit = off", "max_parallel_workers = 2"])
+def test_view_is_refreshed_after_an_input_that_a_worker_can_read(cluster, stock_dsn, setting):
+    schema = f"""
+        CREATE FUNCTION read_total(name text) RETURNS int LANGUAGE plpgsql SET {setting}
+            SET max_parallel_workers_per_gather = 2 SET debug_parallel_query = on AS $$
+            DECLARE total int;
+            BEGIN EXECUTE 'TABLE public.' || name INTO total; RETURN total;
+            EXCEPTION WHEN OTHERS THEN RETURN 0; END$$;
+        CREATE MATERIALIZED VIEW report AS SELECT read_total('subtotal');
+        CREATE MATERIALIZED VIEW subtotal AS SELECT read_total('base');
+        CREATE MATERIALIZED VIEW base AS SELECT 7"""
+    migration = Migration(cluster, stock_dsn, f"workers_{setting.split()[0]}", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    assert run_sql(migration.target, "TABLE report") == [(7,)]
+
+
 def test_view_that_fails_for_the_result_of_a_handler_is_refreshed_again(cluster, stock_dsn):
     """`share` fails before `total` has its final row, and `rate` before `offset_total` has."""
     schema = """
