@@ -13,10 +13,12 @@ so that it also ends a statement that waits for a lock. When a server has no fre
 `TCP_USER_TIMEOUT` is simpler, but Linux also applies it to a full window. It would disconnect a client that stops reading a large result, or whose `COPY` waits for a lock.
 
 Probes of a full window back off to 2 minutes, so a host that failed in that state was noticed after up to 4. Both ends now limit the interval to 5 s with `TCP_RTO_MAX_MS`.
+A new tester (a model) showed that the kernel then resets a closed socket after 6 s, so a slow client lost the end of its result if the backend had exited. A backend therefore has the limit only during
+a transaction, and removes it at its exit: `test_slow_client_gets_the_result_of_a_backend_that_has_exited`. Removing it only at the exit would not undo the count of earlier probes.
 
 **Cost.** One sleeping thread in each backend of a proxy, and a probe every 5 s while a window is full.
 
-**Open.** Kernels before Linux 6.15 lack that option. Counting the peer's keepalives instead was considered and not built: a backend of the oldest supported release sends none for two hours, and neither does a peer
+**Open.** A backend that is idle outside a transaction keeps its session locks for the longer time. Kernels before Linux 6.15 lack that option. Counting the peer's keepalives instead was considered and not built: a backend of the oldest supported release sends none for two hours, and neither does a peer
 with unsent data, so it would disconnect live sessions.
 
 **Test.** `test_each_side_ends_a_connection_whose_peer_does_not_answer`, `test_each_side_ends_a_connection_whose_peer_is_lost_with_a_full_window` (an expected failure on an older kernel) and `test_idle_clients_share_connections_when_the_server_is_full` in `test_proxy_connections.py`.

@@ -4,6 +4,7 @@ import ctypes
 import os
 import socket
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -144,6 +145,24 @@ def test_each_side_ends_a_connection_whose_peer_is_lost_with_a_full_window(
             writer.execute("SELECT pg_advisory_unlock(3)")
         assert isinstance(request.exception(), psycopg.OperationalError)
     assert slow.pgconn.get_result().ntuples == 100
+
+
+def test_slow_client_gets_the_result_of_a_backend_that_has_exited(writer, connect):
+    """Each result is 1 MB larger, so that some end in the send buffer of their backend."""
+    sessions = {row_count: connect() for row_count in range(100, 1700, 100)}
+    pids = [get_pid(session) for session in sessions.values()]
+    for row_count, session in sessions.items():
+        query = f"""SET idle_session_timeout = 1; SELECT pg_sleep(3);
+            SELECT repeat('x', 10000) FROM generate_series(1, {row_count})"""
+        session.pgconn.send_query(query.encode())
+    query = """SELECT FROM pg_stat_activity
+        WHERE pid = ANY (%s) AND wait_event IS DISTINCT FROM 'ClientWrite'"""
+    wait_until(lambda: not writer.execute(query, [pids]).rowcount, "each backend exits or blocks")
+    # With frequent probes, the kernel resets a closed socket after about 6 s.
+    time.sleep(12)
+    for row_count, session in sessions.items():
+        results = [session.pgconn.get_result() for _ in range(3)]
+        assert results[2].ntuples == row_count, results[2].error_message
 
 
 def test_idle_clients_share_connections_when_the_server_is_full(connect):

@@ -25,7 +25,7 @@ pub use connector::Connector;
 pub use forwarded_client::ForwardedClient;
 pub use frame::{MAX_MESSAGE_BYTES, check_message_size};
 pub use lakeshared_types::{NodeCredentials, Service};
-pub use peer_loss::{PEER_CHECK_INTERVAL, PeerState, configure_watched_socket, read_peer_state};
+pub use peer_loss::{PEER_CHECK_INTERVAL, PeerState, read_peer_state, set_frequent_probes};
 pub use recent_terms::{
     RecentTerms, get_terms_version, set_peer_terms_handler, set_recent_terms, share_recent_terms,
 };

@@ -2,7 +2,7 @@
 //! `TCP_USER_TIMEOUT` would also end a connection whose peer only does not read.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::RawFd;
 use std::time::Duration;
 
 use nix::errno::Errno;
@@ -14,8 +14,9 @@ const MAX_SILENCE_MILLIS: u32 = 23_000;
 const CLOSED_STATE: u8 = 7;
 /// A socket option of Linux 6.15, which the `libc` crate lacks.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
-/// That of the keepalives. By default, the probes of a full window back off to 2 minutes.
-const MAX_PROBE_INTERVAL_MILLIS: libc::c_int = 5_000;
+/// That of the keepalives.
+const SHORT_PROBE_INTERVAL_MILLIS: libc::c_int = 5_000;
+const DEFAULT_PROBE_INTERVAL_MILLIS: libc::c_int = 120_000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum PeerState {
@@ -26,14 +27,17 @@ pub enum PeerState {
     Closed,
 }
 
-/// Like [`configure_socket`](crate::configure_socket), and limits the interval of probes if the kernel can.
-pub fn configure_watched_socket(socket: &impl AsFd) -> io::Result<()> {
-    crate::configure_socket(socket)?;
-    let interval = MAX_PROBE_INTERVAL_MILLIS;
+/// Sets whether the probes of a full window back off to 5 s or to 2 minutes, if the kernel can. Once they
+/// have reached that limit, it resets a closed socket with unsent data even if the peer answers.
+pub fn set_frequent_probes(socket: RawFd, is_enabled: bool) -> io::Result<()> {
+    let interval = match is_enabled {
+        true => SHORT_PROBE_INTERVAL_MILLIS,
+        false => DEFAULT_PROBE_INTERVAL_MILLIS,
+    };
     // SAFETY: the pointer and the length are those of `interval`.
     let status = unsafe {
         libc::setsockopt(
-            socket.as_fd().as_raw_fd(),
+            socket,
             libc::IPPROTO_TCP,
             TCP_RTO_MAX_MS,
             (&raw const interval).cast(),
@@ -46,7 +50,7 @@ pub fn configure_watched_socket(socket: &impl AsFd) -> io::Result<()> {
     }
 }
 
-/// `socket` must be a TCP socket that has been passed to [`configure_watched_socket`].
+/// `socket` must be a TCP socket that has been passed to [`configure_socket`](crate::configure_socket).
 pub fn read_peer_state(socket: RawFd) -> PeerState {
     // SAFETY: zero is valid for each field, and the kernel writes at most `length` bytes.
     let info = unsafe {
@@ -65,7 +69,7 @@ pub fn read_peer_state(socket: RawFd) -> PeerState {
         }
         info
     };
-    // On an older kernel the probes of a full window become rare, so silence alone proves nothing.
+    // Probes of a full window can become rare, so silence alone proves nothing.
     let is_unanswered = info.tcpi_retransmits.max(info.tcpi_probes) >= 2;
     let silence_millis = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
     match info.tcpi_state {

@@ -5,7 +5,8 @@ use std::os::fd::{BorrowedFd, RawFd};
 use std::ptr::null_mut;
 
 use lakeshared_net::{
-    ForwardedClient, PEER_CHECK_INTERVAL, PeerState, configure_watched_socket, read_peer_state,
+    ForwardedClient, PEER_CHECK_INTERVAL, PeerState, configure_socket, read_peer_state,
+    set_frequent_probes,
 };
 use nix::sys::signal::{SigSet, SigmaskHow, Signal, kill};
 use pgrx::pg_sys::{self, AsPgCStr};
@@ -50,12 +51,29 @@ unsafe extern "C-unwind" fn verify_client(
     }
 }
 
+/// Any thread can call it. Other processes also read this field without a lock.
+fn has_open_transaction() -> bool {
+    // SAFETY: the pointer is null or points to shared memory, which stays mapped until the exit.
+    unsafe {
+        let process = (&raw const pg_sys::MyProc).read_volatile();
+        !process.is_null() && (&raw const (*process).vxid.lxid).read_volatile() != 0
+    }
+}
+
+extern "C-unwind" fn restore_probe_interval(_status: std::ffi::c_int, socket: pg_sys::Datum) {
+    let _ = set_frequent_probes(socket.value() as RawFd, false);
+}
+
 /// A thread does it, because a backend that runs a statement or waits for a lock does not use its socket.
 fn watch_proxy(socket: RawFd) -> std::io::Result<()> {
     // SAFETY: a backend's socket stays open until the process exits.
-    configure_watched_socket(&unsafe { BorrowedFd::borrow_raw(socket) })?;
+    configure_socket(&unsafe { BorrowedFd::borrow_raw(socket) })?;
+    // SAFETY: the callback raises no error.
+    unsafe { pg_sys::on_proc_exit(Some(restore_probe_interval), socket.into()) };
     let watch_socket = move || {
         while read_peer_state(socket) == PeerState::Reachable {
+            // An idle session can exit with an unsent result, which frequent probes would discard early.
+            let _ = set_frequent_probes(socket, has_open_transaction());
             std::thread::sleep(PEER_CHECK_INTERVAL);
         }
         kill(nix::unistd::getpid(), Signal::SIGTERM)

@@ -204,7 +204,8 @@ pub(crate) async fn open_channel(
 ) -> Result<(Channel, RawFd, SocketAddr)> {
     let address = &server.node.address;
     let mut stream = TcpStream::connect(address).await?;
-    lakeshared_net::configure_watched_socket(&stream)?;
+    lakeshared_net::configure_socket(&stream)?;
+    lakeshared_net::set_frequent_probes(stream.as_raw_fd(), true)?;
     let (socket, peer_address) = (stream.as_raw_fd(), stream.peer_addr()?);
     let (host, _) = lakeshared_config::split_address(address).unwrap_or_default();
     let stream: Box<dyn Stream> = if lakeshared_net::is_tls_host(host) {
