@@ -13,6 +13,8 @@ hold or branch still exists after the check.
 A model's reading of the code then suggested that a lost list of snapshots passes, also in a destination of backups, and a test confirmed it: a missing record read as an empty list.
 The record is created before the first hold, so a hold without it is now a problem. So is a destination without a complete backup, including one whose first backup still runs.
 An independent tester (a model) of the operator's tools found the same, and that the next backup then deleted the files of all earlier ones. That backup now fails, as it does for a damaged record.
+So does the creation of a snapshot or a branch, whose new list hid the loss. The same tester deleted part 0 of a stopped writer's unlogged tables, which passed as an upload that never finished.
+It is now a problem if `log/stop` records a clean stop without a successor, also while that upload is only delayed.
 
 **Cost.** It also downloads the files that only snapshots and branches have, each once.
 

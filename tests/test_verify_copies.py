@@ -144,7 +144,22 @@ def test_lost_list_of_snapshots_is_found(cluster):
     ):
         cluster.run_admin_command("backup", f"--to={backup_path}")
     assert "No problem found" in run_verify(backup_path)
+    with (
+        damage_file(cluster.bucket_directory / "snapshots", lambda path: path.unlink()),
+        pytest.raises(RuntimeError, match="snapshots: the object is missing"),
+    ):
+        cluster.run_admin_command("snapshot", "create", "later")
     for path in [destination / "snapshots", *list_paths(destination, "holds/*/*")]:
         path.unlink()
     assert "no complete backup" in run_verify(backup_path)
     cluster.run_admin_command("snapshot", "delete", "listed")
+
+
+def test_lost_unlogged_tables_of_a_stopped_writer_are_found(start_cluster):
+    cluster = start_cluster(*OPTIONS)
+    cluster.query("CREATE UNLOGGED TABLE scratch AS SELECT 1")
+    cluster.run_local_command("stop", "writer1")
+    assert "No problem found" in run_verify(cluster.config_path)
+    [path] = list_paths(cluster.bucket_directory, "writer/*/0")
+    path.unlink()
+    assert "its unlogged tables and statistics are missing" in run_verify(cluster.config_path)

@@ -54,7 +54,7 @@ pub enum LakeError {
     #[error("a deletion of this branch has begun; repeat `lakeshared branch delete`")]
     SealedSnapshots,
     #[error(
-        "snapshots: the object is missing, although snapshots or backups have holds; restore it, or give backups an empty destination"
+        "snapshots: the object is missing, although snapshots or backups have holds; restore it, or delete holds/*/snapshot-* to give up every snapshot, branch and backup that it listed"
     )]
     LostSnapshots,
     #[error("{0} cannot be scanned until it has a newer Parquet image")]

@@ -103,6 +103,8 @@ impl Snapshot {
         manifests: &[Manifest],
         check_files: impl FnOnce() -> Result<(), LakeError>,
     ) -> Result<(), LakeError> {
+        // A new list would hide the loss of the previous one.
+        read_intact_snapshots(bucket)?;
         update_catalog_record(bucket, |catalog| {
             if catalog.is_sealed {
                 return Err(LakeError::SealedSnapshots);

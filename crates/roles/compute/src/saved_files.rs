@@ -27,6 +27,8 @@ use walkdir::WalkDir;
 
 use lakeshared_installation::recreate_directory;
 
+use crate::stop_record::read_stop_lsn;
+
 const SAVED_FILES_DIRECTORY: &str = "writer";
 const FORMAT_VERSION: u8 = 1;
 const PART_BYTES: u64 = 16 << 20;
@@ -352,7 +354,17 @@ pub fn verify_saved_files(bucket: &Bucket) -> anyhow::Result<()> {
     let roots = read_live_roots(bucket, &[ShardId(0)])?;
     let read_part =
         |name: &str| Part::decode_object(&bucket.get_object(name)?).context(name.to_owned());
-    for stop in list_stops(bucket, log_id)? {
+    let (stop_lsn, stops) = (read_stop_lsn(bucket)?, list_stops(bucket, log_id)?);
+    if let Some(lsn) = stop_lsn {
+        // A writer records its takeover before it deletes the parts.
+        ensure!(
+            (stops.iter()).any(|stop| stop.lsn == lsn || stop.writer_id.is_some())
+                || read_stop_lsn(bucket)? != stop_lsn,
+            "{}: the writer has stopped cleanly, but its unlogged tables and statistics are missing; if it could not upload them, start that writer first",
+            format_directory_name(lsn)
+        );
+    }
+    for stop in stops {
         if stop.lsn < roots[0].covered_lsn {
             continue;
         }
