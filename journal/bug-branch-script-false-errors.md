@@ -6,7 +6,8 @@
 
 **Cause.** The writer classifies each line that `psql` prints. Nothing marks the end of a notice, and `psql` reports an empty listing as an error although the command succeeds.
 
-**Fix.** Patch 0616 lets the writer ask `psql` to label each line of a notice, and to print an empty listing as a table. The rule for errors is unchanged.
+**Fix.** Patch 0616 lets the writer ask `psql` to label each line of a notice, and to print an empty listing as a table.
+A new tester (a model) hid an error behind an unterminated `\warn -n NOTICE: `, so a line is also classified from its first `psql:`.
 
 **Rejected.** `PG_COLOR` marks where a message starts, but a shell command's error after a notice would then count as part of it. `\dt` has the same message as a failed `\d`, which
 discards the rest of its line, and `--quiet` hides both.

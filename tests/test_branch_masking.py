@@ -157,6 +157,7 @@ def test_script_that_does_not_commit_fails(cluster, start_cluster, tmp_path, end
         "\\unset ON_ERROR_STOP\nSET log_min_messages = panic; UPDATE customers SET missing = 0",
         "\\set ON_ERROR_STOP off\n\\include missing.sql",
         "\\set ON_ERROR_STOP off\nDO $$BEGIN RAISE NOTICE E'a\\nb'; RAISE 'missing'; END$$",
+        "\\set ON_ERROR_STOP off\n\\warn -n NOTICE: masking\nUPDATE customers SET missing = 0",
         "\\if :undefined\nUPDATE customers SET name = 'masked';\n\\endif",
     ],
 )

@@ -222,9 +222,13 @@ fn run_initial_script(node: &NodeContext, script: &[u8]) -> anyhow::Result<()> {
 
 /// The severity follows the file name and line number, if `line` has those.
 fn is_error_message(line: &str) -> bool {
-    line.split(": ")
-        .take_while(|field| !NOTICE_SEVERITIES.contains(field))
-        .any(|field| ERROR_SEVERITIES.contains(&field))
+    // The message can continue a line that `\warn -n` or a shell command has begun.
+    [0, line.find("psql:").unwrap_or(0)].iter().any(|&start| {
+        line[start..]
+            .split(": ")
+            .take_while(|field| !NOTICE_SEVERITIES.contains(field))
+            .any(|field| ERROR_SEVERITIES.contains(&field))
+    })
 }
 
 /// Returns the OIDs that `query` selects.
