@@ -5,7 +5,9 @@ import time
 import pytest
 from psycopg import errors
 
+from harness.cluster import wait_until
 from harness.differential.compare import list_columnar_scans
+from harness.writer import pause_processes
 
 ROW_COUNT = 300_000
 PRODUCT_COUNT = 24
@@ -188,3 +190,27 @@ def test_expensive_state_does_not_exhaust_the_limit_of_another_query(connection)
     connection.execute("SET lakeshared.scan_cpu_limit = '2s'")
     expected = [(0, ROW_COUNT / 2 + 20), (1, ROW_COUNT / 2)]
     assert [connection.execute(COUNTS_QUERY).fetchall() for _ in range(2)] == [expected] * 2
+
+
+def test_storage_outage_fails_no_query_that_a_scan_answers(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--set=statement_timeout=1min")
+    cluster.query(f"""CREATE TABLE loans WITH (autovacuum_enabled = off)
+        AS SELECT id % 2 AS dealer, 'x' AS note
+        FROM generate_series(1, {ROW_COUNT}) id; ANALYZE loans""")
+    finer_query = """SELECT dealer, count(*), count(*) FILTER (WHERE note LIKE '%y%')
+        FROM loans GROUP BY 1"""
+    with cluster.connect(columnar="require") as connection:
+        connection.prepare_threshold = None
+        for sql in [finer_query, COUNTS_QUERY]:
+            wait_until(
+                lambda sql=sql: (
+                    "reused" in list_columnar_scans(connection, sql)[0]["Aggregate Cache"]
+                ),
+                "the query uses a state",
+            )
+        connection.execute("""INSERT INTO loans
+            SELECT 1, string_agg(md5(number::text), '') FROM generate_series(1, 500) number""")
+        expected_rows = run_without_cache(connection, COUNTS_QUERY)
+        # The backend reads no further page.
+        with pause_processes(node.pid for node in cluster.list_nodes("storage")):
+            assert connection.execute(COUNTS_QUERY).fetchall() == expected_rows

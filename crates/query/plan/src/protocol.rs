@@ -188,6 +188,9 @@ pub fn is_relation_named(reason: &str, relation: RelationId) -> bool {
 }
 
 impl ScanError {
+    /// The start of the `Unavailable` reason of a scan that needs a TOAST value during a storage outage.
+    pub const STORAGE_OUTAGE_REASON: &str = "the scan node reaches no storage node";
+
     /// Adds `relation` to the reason of a refusal that does not name it yet.
     pub fn name_refused_relation(self, relation: RelationId) -> ScanError {
         match self {

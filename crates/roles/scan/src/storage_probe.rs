@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lakeshared_config::ClusterConfig;
+use lakeshared_plan::ScanError;
 use lakeshared_storage_client::{ClientError, StorageClient};
 use lakeshared_types::ShardId;
 use lakeshared_types::failover::{HEARTBEAT_INTERVAL, RESPONSE_TIMEOUT};
@@ -47,7 +48,8 @@ impl StorageProbe {
         let shards = self.unreachable_shards.lock();
         let shard = shard.map_or(shards.first(), |shard| shards.get(&shard))?;
         Some(format!(
-            "the scan node reaches no storage node of shard {shard}"
+            "{} of shard {shard}",
+            ScanError::STORAGE_OUTAGE_REASON
         ))
     }
 }

@@ -309,6 +309,12 @@ impl<'q> Lookup<'q> {
     pub fn tolerate_error(&mut self, result: Result<Rc<Relation>>) -> Result<Option<Rc<Relation>>> {
         self.access.has_run_plans.set(true);
         self.miss_reason = Some(match result {
+            // A state can read TOAST values that the query does not. Other outages would also fail the scan.
+            Err(ScanError::Unavailable(reason))
+                if reason.contains(ScanError::STORAGE_OUTAGE_REASON) =>
+            {
+                reason
+            }
             Ok(_) | Err(ScanError::Cancelled | ScanError::Unavailable(_)) => {
                 return result.map(Some);
             }
