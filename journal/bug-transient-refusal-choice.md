@@ -30,7 +30,6 @@ While writing the last fix, a developer (a model) found two cases without any fa
 - Transient refusals are told apart by their text, which `d61702b` also sends, and name their table. They are repeated for the rest of the statement, so they act as permanent ones.
 - The limit of local inputs is such a refusal again. So a role with `lakeshared.scan_memory_limit` gets the row path there, as in `d61702b`.
 - A plan node whose choice scan nodes have made asks them again for each rescan.
-- In a parallel plan of a transaction that writes, the leader also reads pages for a stable function's choices.
 
 | Rejected option | Reason |
 |---|---|
@@ -39,13 +38,15 @@ While writing the last fix, a developer (a model) found two cases without any fa
 | After any refusal, keep the statement's later order-sensitive scans of the same tables on pages | Built. An independent tester (a model) showed a wrong answer without any fault: a permanent refusal of an unrelated subquery moved one reference to a view to pages, while another, joined to a second table, stayed on scan nodes |
 | Fail on any refusal after an earlier choice | Statements with a permanent refusal of another scan would fail |
 | Wait for the Parquet image | It covers one case, and a query could wait for `storage.flush_interval` |
+| In a parallel plan of a transaction that writes, the leader's stable functions also read pages | Built. An independent tester (a model) showed that such a function then contradicted a view, and that 49 calls took 1.27 s instead of 0.07 s |
+| Hash the tables into 127 entries, and include pruned partitions | Built. The same tester showed `58000` after `VACUUM FULL` of an unrelated table or partition |
 | One log for each transaction and LSN | In `REPEATABLE READ`, an outage would fail every later statement that repeats a choice |
 | Identify the statement in its snapshot's `whenTaken` | Readers use that field, and `SnapshotData` must keep its layout |
 
 **Open.** A rescan stays on pages if scan nodes have made no choice for its plan node, so another plan node for the same correlated subquery can differ. Asking again for each rescan would multiply the
-time of a subquery that is always refused. By reading, a view in the leader can still differ from a stable function in a parallel worker of a transaction that writes.
+time of a subquery that is always refused. A stable function in a parallel worker of a transaction that writes can still differ from the leader. That worker would need the leader's changed blocks.
 
 **Cost.** A statement fails with `53000` or `58000` if a failure separates two choices that can be the same. That now includes transient refusals and the input of an `UPDATE`, which took the row path.
 Choices are told apart only by table and first sort column, and a window or an operator in PostgreSQL matches any choice in its tables. Each refused rescan costs a request.
 
-**Test.** `tests/test_scan_choice_scope.py` and `tests/test_scan_refusals.py`. The two plan nodes are an expected failure. No test covers the refusals of an old snapshot, a dropped table or a TOAST value.
+**Test.** `tests/test_scan_choice_scope.py` and `tests/test_scan_refusals.py`. Both open cases are expected failures. No test covers the refusals of an old snapshot, a dropped table or a TOAST value.

@@ -121,6 +121,26 @@ def test_rewritten_table_in_a_join_leaves_the_choice_in_another_table_on_scan_no
             assert row == (expected_sum, expected_sum)
 
 
+def test_rewritten_table_fails_no_choice_in_other_partitions_or_tables(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--config=storage.flush_interval=1h")
+    cluster.query("CREATE TABLE loans (id int, day int, amount int) PARTITION BY LIST (day)")
+    sql = "CREATE TABLE loans_{0} PARTITION OF loans FOR VALUES IN ({0})"
+    cluster.query(";".join(map(sql.format, range(180))))
+    cluster.query("""INSERT INTO loans
+            SELECT id, id % 3, id / 3 % 50 FROM generate_series(90000, 1, -1) id;
+        CREATE TABLE borrowers AS SELECT generate_series(1, 90000) AS id; ANALYZE""")
+    cluster.flush(image_all_stripes=True)
+    with cluster.connect(columnar="prefer") as analyst:
+        analyst.execute("VACUUM FULL borrowers")
+        assert analyst.execute("""SELECT (SELECT avg(id::float8) FROM loans),
+            (SELECT avg(id::float8) FROM borrowers)""").fetchone() == (45000.5, 45000.5)
+        analyst.execute("VACUUM FULL loans_1")
+        rows = analyst.execute("""SELECT (SELECT sum(id) FROM (SELECT id FROM loans
+                WHERE day = number % 3 ORDER BY amount LIMIT 2000) first_loans)
+            FROM generate_series(0, 5) number""").fetchall()
+        assert rows[:3] == rows[3:]
+
+
 def test_first_image_of_a_rewritten_table_changes_no_choice_within_a_statement(start_cluster):
     cluster = start_cluster(
         "--scan-nodes=1", "--config=storage.flush_interval=8s", "--set=statement_timeout=1min"

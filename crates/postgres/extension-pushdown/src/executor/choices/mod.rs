@@ -7,6 +7,8 @@ mod parallel;
 mod scope;
 mod signature;
 
+use std::collections::BTreeMap;
+
 use pgrx::pg_sys::Oid;
 
 pub use self::parallel::{install_shared_memory_hook, publish_log, retrieve_log};
@@ -14,23 +16,23 @@ pub use self::scope::{register_resumable_portal, register_started_portal, update
 pub use self::signature::Signature;
 use self::signature::{OPERATOR_BITS, READ_BIT};
 
-/// Tables with equal remainders of their OIDs share an entry, which can only add conflicts.
-const ENTRY_COUNT: usize = 127;
+/// The entry with this key applies to all tables. It has those that do not fit in shared memory.
+const OVERFLOW_KEY: u32 = 0;
 
-type TableEntries = [u64; ENTRY_COUNT];
-
-fn get_entry_index(oid: Oid) -> usize {
-    oid.to_u32() as usize % ENTRY_COUNT
+/// The union of a table's bits in the signatures of a statement's scans, for each path.
+#[derive(Clone, Copy, Default)]
+struct TableEntry {
+    /// Of the scans that scan nodes have answered.
+    remote: u64,
+    /// Of the scans that a transient failure has moved to the row path.
+    pages: u64,
 }
 
-/// The union of the signatures of a statement's scans, for each path.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct ChoiceLog {
-    /// Of the scans that scan nodes have answered.
-    remote: TableEntries,
-    /// Of the scans that a transient failure has moved to the row path.
-    pages: TableEntries,
-    /// Whether such a failure was an overload or an outage, which applies to all tables.
+    /// By the OID of each leaf table.
+    tables: BTreeMap<u32, TableEntry>,
+    /// Whether a transient failure was an overload or an outage, which applies to all tables.
     has_node_failure: bool,
 }
 
@@ -59,32 +61,39 @@ impl Failure {
     }
 }
 
-fn shares_operator(entries: &TableEntries, signature: &Signature) -> bool {
-    (signature.iter()).any(|(oid, bits)| entries[get_entry_index(oid)] & bits & OPERATOR_BITS != 0)
+impl TableEntry {
+    fn merge_entry(&mut self, other: TableEntry) {
+        self.remote |= other.remote;
+        self.pages |= other.pages;
+    }
 }
 
 impl ChoiceLog {
-    const EMPTY: ChoiceLog = ChoiceLog {
-        remote: [0; ENTRY_COUNT],
-        pages: [0; ENTRY_COUNT],
-        has_node_failure: false,
-    };
+    fn get_entry(&self, oid: Oid) -> TableEntry {
+        let mut entry = self.tables.get(&oid.to_u32()).copied().unwrap_or_default();
+        entry.merge_entry(self.tables.get(&OVERFLOW_KEY).copied().unwrap_or_default());
+        entry
+    }
+
+    fn shares_operator(&self, get_bits: fn(TableEntry) -> u64, signature: &Signature) -> bool {
+        (signature.iter())
+            .any(|(oid, bits)| get_bits(self.get_entry(oid)) & bits & OPERATOR_BITS != 0)
+    }
 
     fn merge_log(&mut self, other: &ChoiceLog) {
-        for index in 0..ENTRY_COUNT {
-            self.remote[index] |= other.remote[index];
-            self.pages[index] |= other.pages[index];
+        for (&key, &entry) in &other.tables {
+            self.tables.entry(key).or_default().merge_entry(entry);
         }
         self.has_node_failure |= other.has_node_failure;
     }
 
     /// Returns false, and records nothing, if the answer could contradict pages.
     pub fn record_remote_answer(&mut self, signature: &Signature) -> bool {
-        if shares_operator(&self.pages, signature) {
+        if self.shares_operator(|entry| entry.pages, signature) {
             return false;
         }
         for (oid, bits) in signature.iter() {
-            self.remote[get_entry_index(oid)] |= bits;
+            self.tables.entry(oid.to_u32()).or_default().remote |= bits;
         }
         true
     }
@@ -97,13 +106,13 @@ impl ChoiceLog {
                 .iter()
                 .filter(|&(oid, _)| failure.affects_table(oid))
         };
-        if shares_operator(&self.remote, signature)
-            && list_affected_tables().any(|(oid, _)| self.remote[get_entry_index(oid)] != 0)
+        if self.shares_operator(|entry| entry.remote, signature)
+            && list_affected_tables().any(|(oid, _)| self.get_entry(oid).remote != 0)
         {
             return false;
         }
         for (oid, bits) in list_affected_tables() {
-            self.pages[get_entry_index(oid)] |= bits | READ_BIT;
+            self.tables.entry(oid.to_u32()).or_default().pages |= bits | READ_BIT;
         }
         self.has_node_failure |= matches!(failure, Failure::Nodes);
         true
@@ -112,7 +121,7 @@ impl ChoiceLog {
     /// Repeats each earlier failure for a new scan, unless that could contradict scan nodes.
     pub fn select_path(&mut self, signature: &Signature) -> RequiredPath {
         let oids = signature.iter().map(|(oid, _)| oid);
-        let oids = Vec::from_iter(oids.filter(|&oid| self.pages[get_entry_index(oid)] != 0));
+        let oids = Vec::from_iter(oids.filter(|&oid| self.get_entry(oid).pages != 0));
         let failures = [
             self.has_node_failure.then_some(Failure::Nodes),
             (!oids.is_empty()).then_some(Failure::Tables(oids)),
@@ -120,7 +129,7 @@ impl ChoiceLog {
         let mut failures = failures.into_iter().flatten();
         match failures.find(|failure| self.record_row_path(signature, failure)) {
             Some(failure) => RequiredPath::Pages(failure),
-            None if shares_operator(&self.pages, signature) => RequiredPath::Neither,
+            None if self.shares_operator(|entry| entry.pages, signature) => RequiredPath::Neither,
             None => RequiredPath::ScanNodes,
         }
     }

@@ -10,8 +10,8 @@ use lakeshared_types::Lsn;
 use pgrx::pg_sys::{self, QueryDesc, TimestampTz};
 use pgrx::{check_for_interrupts, pg_guard};
 
-use super::ChoiceLog;
 use super::scope::{get_local_log, get_snapshot_lsn};
+use super::{ChoiceLog, OVERFLOW_KEY, TableEntry};
 use crate::executor::get_statement_time;
 use crate::nodes::Pointer;
 use crate::unguarded::run_guarded;
@@ -21,7 +21,38 @@ pub(super) struct SharedLog {
     is_locked: AtomicBool,
     /// The start time of the statement, and its LSN. It changes only while no worker exists.
     key: UnsafeCell<(TimestampTz, Lsn)>,
-    log: UnsafeCell<ChoiceLog>,
+    log: UnsafeCell<StoredLog>,
+}
+
+/// Only the used entries take physical memory.
+const MAX_STORED_TABLE_COUNT: usize = 4096;
+
+struct StoredLog {
+    has_node_failure: bool,
+    table_count: usize,
+    tables: [(u32, TableEntry); MAX_STORED_TABLE_COUNT],
+}
+
+impl StoredLog {
+    fn load_log(&self) -> ChoiceLog {
+        ChoiceLog {
+            tables: self.tables[..self.table_count].iter().copied().collect(),
+            has_node_failure: self.has_node_failure,
+        }
+    }
+
+    fn store_log(&mut self, mut log: ChoiceLog) {
+        while log.tables.len() > MAX_STORED_TABLE_COUNT
+            && let Some((_, entry)) = log.tables.pop_last()
+        {
+            log.tables
+                .entry(OVERFLOW_KEY)
+                .or_default()
+                .merge_entry(entry);
+        }
+        (self.has_node_failure, self.table_count) = (log.has_node_failure, log.tables.len());
+        (self.tables.iter_mut().zip(log.tables)).for_each(|(slot, table)| *slot = table);
+    }
 }
 
 // SAFETY: `is_locked` protects `log` while workers exist.
@@ -87,7 +118,10 @@ impl SharedLog {
             std::thread::yield_now();
         }
         // SAFETY: This process holds the lock.
-        let result = update(unsafe { &mut *self.log.get() });
+        let stored_log = unsafe { &mut *self.log.get() };
+        let mut log = stored_log.load_log();
+        let result = update(&mut log);
+        stored_log.store_log(log);
         self.is_locked.store(false, Release);
         result
     }
@@ -108,7 +142,7 @@ pub unsafe fn publish_log(execution: Pointer<QueryDesc>) -> Option<Lsn> {
         let (lsn, shared_log) = (get_snapshot_lsn(execution)?, get_leader_log());
         run_guarded(|| {
             *shared_log.key.get() = (get_statement_time(), lsn);
-            *shared_log.log.get() = get_local_log(lsn).borrow().clone();
+            (*shared_log.log.get()).store_log(get_local_log(lsn).borrow().clone());
         });
         // A process can have crashed with the lock.
         shared_log.is_locked.store(false, Release);

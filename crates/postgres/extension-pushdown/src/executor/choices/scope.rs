@@ -27,7 +27,7 @@ struct StatementLogs {
     start_time: TimestampTz,
     logs: BTreeMap<Lsn, LogHandle>,
     /// The highest LSN of the evicted logs, and their union.
-    evicted: Option<(Lsn, Box<ChoiceLog>)>,
+    evicted: Option<(Lsn, ChoiceLog)>,
 }
 
 struct PortalLog {
@@ -73,7 +73,7 @@ impl StatementLogs {
         }
         let create_log = || match &self.evicted {
             Some((max_lsn, union)) if lsn <= *max_lsn => ChoiceLog::clone(union),
-            _ => ChoiceLog::EMPTY,
+            _ => ChoiceLog::default(),
         };
         let entry = self.logs.entry(lsn);
         (entry.or_insert_with(|| Rc::new(create_log().into()))).clone()
@@ -83,7 +83,7 @@ impl StatementLogs {
         let mut unused_logs = (self.logs).extract_if(.., |_, log| Rc::strong_count(log) == 1);
         if let Some((lsn, log)) = unused_logs.next() {
             let (max_lsn, union) =
-                (self.evicted).get_or_insert_with(|| (lsn, Box::new(ChoiceLog::EMPTY)));
+                (self.evicted).get_or_insert_with(|| (lsn, ChoiceLog::default()));
             *max_lsn = lsn.max(*max_lsn);
             union.merge_log(&log.borrow());
         }

@@ -32,6 +32,10 @@ impl Signature {
         self.0.values().any(|bits| bits & OPERATOR_BITS != 0)
     }
 
+    pub fn retain_tables(&mut self, is_retained: impl Fn(Oid) -> bool) {
+        self.0.retain(|&oid, _| is_retained(Oid::from(oid)));
+    }
+
     /// Removes the unidentified operators of the table `oid`.
     pub fn remove_unidentified_operators(&mut self, oid: Oid) {
         if let Some(bits @ &mut u64::MAX) = self.0.get_mut(&oid.to_u32()) {

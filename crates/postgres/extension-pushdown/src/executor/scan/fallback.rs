@@ -1,14 +1,16 @@
 //! Moves a scan to the row path after a transient failure, as far as [`crate::executor::choices`] allows.
 
+use std::collections::HashMap;
+
 use lakeshared_extension_pages::to_relation_id;
 use lakeshared_plan::{ScanError, is_relation_named};
-use lakeshared_types::Lsn;
+use lakeshared_types::{Lsn, RelationId};
 use pgrx::pg_sys::{self, Oid, PlanState, SubPlanState};
 
 use super::{ColumnarScan, Phase};
 use crate::executor::choices::{ChoiceLog, Failure, RequiredPath, Signature, update_log};
 use crate::executor::local_input::get_subplan_state;
-use crate::executor::row_order::{EXEC_FLAG_CALLER_SNAPSHOT, classify_subplans};
+use crate::executor::row_order::classify_subplans;
 use crate::executor::{get_scan, is_columnar_scan, list_plan_inputs};
 use crate::nodes::{Pointer, read_list};
 use crate::translate::open_locked_relation;
@@ -25,6 +27,10 @@ impl ColumnarScan {
             .as_ref()
             .ok()
             .filter(|_| signature.has_operator())?;
+        if let Some(relations) = &self.attempts.scanned_relations {
+            let leaves = self.get_leaf_relations();
+            signature.retain_tables(|oid| relations.contains(&leaves[&oid]));
+        }
         for &oid in &self.replaced_table_oids {
             signature.remove_unidentified_operators(oid);
         }
@@ -57,17 +63,6 @@ impl ColumnarScan {
         }
         self.earlier_row_path_reason = self.get_row_path_reason().map(str::to_owned);
         self.phase = Phase::NotStarted;
-    }
-
-    /// The parallel workers of a transaction that writes read only pages, and can call the same function.
-    pub(super) fn shares_choice_with_workers_on_pages(&self) -> bool {
-        // SAFETY: The node has an executor state, and the functions read the transaction's state.
-        unsafe {
-            (*self.node.read().ss.ps.state).es_top_eflags & EXEC_FLAG_CALLER_SNAPSHOT != 0
-                && pg_sys::IsInParallelMode()
-                && pg_sys::GetTopTransactionIdIfAny() != pg_sys::InvalidTransactionId
-                && Signature::new(&self.fragment, self.is_order_visible).has_operator()
-        }
     }
 
     /// Returns false if the row path could contradict scan nodes. Otherwise the caller must select it.
@@ -106,13 +101,21 @@ impl ColumnarScan {
     /// A transient refusal applies to the table that `reason` names, or else to all of the scan.
     pub(super) fn describe_refusal(&self, reason: &str) -> Failure {
         let mut oids = self.list_leaf_oids();
-        let is_named = |&oid: &Oid| {
-            is_relation_named(reason, to_relation_id(open_locked_relation(oid).rd_locator))
-        };
+        let is_named = |oid: &Oid| is_relation_named(reason, self.get_leaf_relations()[oid]);
         if let Some(oid) = oids.iter().copied().find(is_named) {
             oids = vec![oid];
         }
         Failure::Tables(oids)
+    }
+
+    fn get_leaf_relations(&self) -> &HashMap<Oid, RelationId> {
+        let add_relation = |oid| (oid, to_relation_id(open_locked_relation(oid).rd_locator));
+        (self.leaf_relations).get_or_init(|| {
+            self.list_leaf_oids()
+                .into_iter()
+                .map(add_relation)
+                .collect()
+        })
     }
 
     fn list_leaf_oids(&self) -> Vec<Oid> {

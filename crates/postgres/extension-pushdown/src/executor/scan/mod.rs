@@ -4,10 +4,12 @@ pub mod current_row;
 mod fallback;
 mod request;
 
+use std::cell::OnceCell;
+use std::collections::HashMap;
 use std::ptr;
 
 use lakeshared_plan::ScanStatistics;
-use lakeshared_types::Lsn;
+use lakeshared_types::{Lsn, RelationId};
 use pgrx::PgTupleDesc;
 use pgrx::pg_sys::{CustomScanState, NodeTag, PlanState, TupleTableSlot};
 use pgrx::prelude::*;
@@ -61,6 +63,8 @@ pub struct ColumnarScan {
     has_remote_choice: bool,
     /// The reason of the last row path that a rescan has left.
     earlier_row_path_reason: Option<String>,
+    /// By the OID of each leaf table of `fragment`.
+    leaf_relations: OnceCell<HashMap<pg_sys::Oid, RelationId>>,
     /// The tables that this scan reads in the row path of a larger one, after a transient failure.
     replaced_table_oids: Vec<pg_sys::Oid>,
     /// One for each output of the fragment.
@@ -137,6 +141,7 @@ impl ColumnarScan {
                 start_count: 0,
                 has_remote_choice: false,
                 earlier_row_path_reason: None,
+                leaf_relations: OnceCell::new(),
                 replaced_table_oids: Vec::new(),
                 output_layouts,
                 lsn,

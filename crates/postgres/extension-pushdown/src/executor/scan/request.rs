@@ -1,13 +1,14 @@
 //! Sends the query of a scan, and again after an error that another plan or a further value can avoid.
 
 use std::cell::Cell;
+use std::collections::HashSet;
 
 use lakeshared_plan::{
     CacheUse, LOCAL_INPUT_LIMIT_REASON, MEMORY_LIMIT_REASON, MISSING_VALUE_SQLSTATE, MaskScope,
     Plan, Query, RowConsumer, RowOrder, ScanError, UNMASKABLE_SQLSTATE, is_transient_refusal,
     mask_errors, may_raise_unread_error,
 };
-use lakeshared_types::Lsn;
+use lakeshared_types::{Lsn, RelationId};
 use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::{self, ErrorData};
 
@@ -60,6 +61,8 @@ pub struct Attempts {
     pub returned_row_count: u64,
     /// A constant that the last request lacked.
     pub missing_index: Option<usize>,
+    /// The tables that remain in the last request after partition pruning.
+    pub scanned_relations: Option<HashSet<RelationId>>,
     masks_all_operators: bool,
     /// Whether the last request can fail for a row of a subquery that PostgreSQL does not read.
     may_raise_unread_error: bool,
@@ -331,10 +334,6 @@ impl ColumnarScan {
         let mut row_path_reason = None;
         if self.has_barrier_view() && may_test_toasted_value(&self.fragment.source) {
             row_path_reason = Some("a condition may read a hidden value in a TOAST table");
-        } else if self.shares_choice_with_workers_on_pages() {
-            row_path_reason = Some("parallel workers can choose among the same rows on pages");
-        } else if self.attempts.returned_row_count == 0 && self.repeat_earlier_failure()? {
-            return Ok(None);
         } else if let Some(index) = self.find_unpassed_gate() {
             if self.runtime_constants[index].is_missing() {
                 return Ok(Some(Prerequisite::Constant { index }));
@@ -356,6 +355,11 @@ impl ColumnarScan {
                 missing_index,
             } => {
                 self.attempts.missing_index = missing_index;
+                let relations = plan.list_scans().map(|scan| scan.relation);
+                self.attempts.scanned_relations = Some(relations.collect());
+                if self.attempts.returned_row_count == 0 && self.repeat_earlier_failure()? {
+                    return Ok(None);
+                }
                 self.start_stream(lsn, plan).map(|()| None)
             }
         }
