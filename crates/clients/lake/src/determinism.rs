@@ -4,7 +4,7 @@
 //! when a manifest gets a segment.
 
 use std::cell::RefCell;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -34,5 +34,13 @@ pub fn get_creation_time() -> SystemTime {
     match is_thread_deterministic() {
         true => SystemTime::UNIX_EPOCH + Duration::from_secs(SIMULATED_CREATION_SECONDS),
         false => SystemTime::now(),
+    }
+}
+
+/// Returns the age of a cached value. A simulation's clock is faster than the real one, so it has expired there.
+pub fn get_cache_age(read_time: Instant) -> Duration {
+    match is_thread_deterministic() {
+        true => Duration::MAX,
+        false => read_time.elapsed(),
     }
 }

@@ -31,7 +31,9 @@ pub use archive::{Archive, ArchiveReader, IndexEntry};
 pub use backup::{BackupReport, VerifiedFiles, copy_backup, delete_old_backups};
 pub use cache::{CacheDirectory, CachePriority, FileCache, ReadMode};
 pub use coverage::CoverageWatcher;
-pub use determinism::{generate_unique_id, get_creation_time, make_thread_deterministic};
+pub use determinism::{
+    generate_unique_id, get_cache_age, get_creation_time, make_thread_deterministic,
+};
 pub use error::LakeError;
 pub use files::{
     Extent, FileKind, FileRef, FileUploader, UploadBatch, get_manifest_name, get_shard_directory,

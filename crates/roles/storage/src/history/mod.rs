@@ -129,7 +129,9 @@ pub(crate) fn load_state_at(
     }
     cache.states.get_or_insert_with(&lsn, || {
         let known = (cache.watcher.lock().as_ref())
-            .filter(|(_, time)| time.elapsed() < context.retention.window / 4)
+            .filter(|(_, time)| {
+                lakeshared_lake::get_cache_age(*time) < context.retention.window / 4
+            })
             .map(|(watcher, _)| watcher.get_manifest().clone());
         let known = known.filter(|manifest| lsn <= manifest.covered_lsn);
         let current = known.map_or_else(|| poll_history_shard(context, shard), Ok)?;
