@@ -11,6 +11,9 @@ scan nodes support, no policy or barrier view, and a table without children or T
 
 Otherwise a join gets no columnar path if the row path looks up the input's rows for fewer outer rows than the table has. The other input can still be a columnar scan.
 
+**Regression.** An independent tester (a model) showed that a subquery's select list below an outer join, which the local plan computes, lost the guard of a moved condition. Such a table keeps its
+conditions (`test_the_filter_of_a_local_input_guards_its_select_list`).
+
 **Open.** In that other case, with more outer rows, in `require` mode, and after a switch of plans, the input is still computed whole, as for PostgreSQL's hash join. Refusing those joins too
 would send the large table through PostgreSQL. Catching the error needs a subtransaction around a running subplan, whose state is undefined after an abort.
 

@@ -154,6 +154,15 @@ def test_another_function_of_a_numeric_leaves_its_aggregate_on_scan_nodes(sessio
     assert "Pushed Aggregates" in scan
 
 
+def test_the_filter_of_a_local_input_guards_its_select_list(session):
+    session.execute("""CREATE TEMP TABLE rates (id int PRIMARY KEY, divisor int);
+        INSERT INTO rates SELECT id, id - 99 FROM generate_series(0, 5000) id; ANALYZE rates""")
+    sql = """SELECT count(*), sum(rate) FROM payments LEFT JOIN (
+        SELECT id, coalesce(100 / divisor, 0) AS rate FROM rates WHERE abs(divisor) > 0
+    ) valid_rates ON valid_rates.id = payments.id % 1000"""
+    assert assert_outcome_of_pages(session, sql).rows
+
+
 def test_row_of_a_local_input_that_the_join_excludes_raises_no_error(session):
     session.execute("""CREATE TEMP TABLE rates (id int PRIMARY KEY, divisor int);
         INSERT INTO rates SELECT id, id - 99 FROM generate_series(0, 5000) id; ANALYZE rates""")

@@ -8,7 +8,7 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::{self, RelOptInfo};
 
 use super::is_fallible;
-use crate::nodes::{Expr, Pointer, build_list};
+use crate::nodes::{Expr, Pointer, build_list, read_expressions};
 use crate::planner::describe::condition::{
     get_clause, is_below_security_barrier, list_sorted_conditions,
 };
@@ -37,6 +37,13 @@ fn is_small_lookup_table(root: Root, rel: Rel) -> bool {
 pub fn remove_fallible_filter(root: Root, rel: Rel) -> Option<(Rel, Vec<Condition>)> {
     let may_hide_rows = root.read().qual_security_level > 0 || is_below_security_barrier(root);
     (!may_hide_rows && is_small_lookup_table(root, rel)).then_some(())?;
+    // SAFETY: Every relation has a target, which lists expressions.
+    let outputs = unsafe { read_expressions((*rel.read().reltarget).exprs) };
+    // The local plan would compute a placeholder also for the rows that the conditions exclude.
+    (outputs
+        .iter()
+        .all(|node| node.get_tag() == pg_sys::NodeTag::T_Var))
+    .then_some(())?;
     // SAFETY: The list holds `RestrictInfo` nodes.
     let conditions = unsafe { list_sorted_conditions(root, rel.read().baserestrictinfo) };
     let is_plain = |clause: Expr| {
