@@ -50,6 +50,19 @@ def test_scan_node_has_applied_most_of_a_wide_load_at_its_end(cluster, transacti
         assert get_applied_lsn(cluster) - start_lsn > 0.6 * (end_lsn - start_lsn)
 
 
+def wait_until_delays_end(observer, pid):
+    undelayed_count = 0
+
+    def has_run_without_delays():
+        nonlocal undelayed_count
+        sql = "SELECT wait_event FROM pg_stat_activity WHERE pid = %s"
+        is_delayed = observer.execute(sql, [pid]).fetchone() == ("WalThrottle",)
+        undelayed_count = 0 if is_delayed else undelayed_count + 1
+        return undelayed_count == 30
+
+    wait_until(has_run_without_delays, "the load is no longer delayed")
+
+
 def test_delays_end_when_the_scan_node_is_paused(cluster):
     start_lsn = get_insert_lsn(cluster)
     with (
@@ -58,15 +71,7 @@ def test_delays_end_when_the_scan_node_is_paused(cluster):
         ThreadPoolExecutor() as executor,
         ExitStack() as stack,
     ):
-        pid, undelayed_count = loader.info.backend_pid, 0
-
-        def has_run_without_delays():
-            nonlocal undelayed_count
-            sql = "SELECT wait_event FROM pg_stat_activity WHERE pid = %s"
-            is_delayed = observer.execute(sql, [pid]).fetchone() == ("WalThrottle",)
-            undelayed_count = 0 if is_delayed else undelayed_count + 1
-            return undelayed_count == 30
-
+        pid = loader.info.backend_pid
         load = executor.submit(
             loader.execute,
             "INSERT INTO features (id) SELECT generate_series(1, 100000000)",
@@ -75,7 +80,7 @@ def test_delays_end_when_the_scan_node_is_paused(cluster):
         wait_until(lambda: get_insert_lsn(cluster) > start_lsn + (25 << 20), "the load has begun")
         wait_for_wait_event(observer, pid, "WalThrottle")
         stack.enter_context(pause_processes([cluster.get_node("scan1").pid]))
-        wait_until(has_run_without_delays, "the load is no longer delayed")
+        wait_until_delays_end(observer, pid)
         assert not load.done()
 
 
@@ -105,6 +110,11 @@ def start_load(connection, message_bytes=256 << 10, session_count=1, commits_eac
         {"COMMIT;" if commits_each_message else ""} PERFORM pg_sleep({interval});
     END LOOP; END $$"""
     connection.pgconn.send_query(sql.encode())
+
+
+def is_load_running(connection):
+    connection.pgconn.consume_input()
+    return connection.pgconn.is_busy()
 
 
 def open_session(cluster, stack):
@@ -149,8 +159,10 @@ def start_blocking_loads(cluster, stack):
 
 def test_short_transactions_of_one_session_are_paced(start_cluster):
     with start_with_slow_link(start_cluster, "6s") as cluster, ExitStack() as stack:
-        start_load(open_session(cluster, stack), 64 << 10, commits_each_message=True)
+        loader = open_session(cluster, stack)
+        start_load(loader, 64 << 10, commits_each_message=True)
         wait_until_load_is_paced(cluster)
+        assert is_load_running(loader)
 
 
 @pytest.mark.xfail(reason="each session keeps 256 KiB/s", raises=TimeoutError, strict=False)
@@ -182,6 +194,7 @@ def test_session_within_its_allowance_is_not_delayed_beside_loads(start_cluster)
             return get_applied_lsn(cluster) > end_lsn
 
         wait_until(check_session, "the scan node has lagged for several seconds")
+        assert is_load_running(session)
 
 
 def test_load_is_paced_while_sessions_wait_for_the_locks_of_another(start_cluster):
@@ -195,6 +208,7 @@ def test_load_is_paced_while_sessions_wait_for_the_locks_of_another(start_cluste
         loader.execute("BEGIN; INSERT INTO branches DEFAULT VALUES")
         start_load(loader)
         wait_until_load_is_paced(cluster)
+        assert is_load_running(loader)
 
 
 @pytest.mark.parametrize(
@@ -211,12 +225,15 @@ def test_load_that_blocks_a_session_is_not_paced_at_a_harmless_lag(start_cluster
         loader = open_session(cluster, stack)
         loader.execute(f"BEGIN; {UPDATE_LOAN}; SELECT pg_advisory_lock(1)")
         start_load(loader)
-        wait_for_wait_event(open_session(cluster, stack), loader.info.backend_pid, "WalThrottle")
+        observer, pid = open_session(cluster, stack), loader.info.backend_pid
+        wait_for_wait_event(observer, pid, "WalThrottle")
         start_lock_wait(cluster, stack, sql)
+        wait_until_delays_end(observer, pid)
         wait_until(
             lambda: get_insert_lsn(cluster) - get_applied_lsn(cluster) > 12 * LINK_BYTES_PER_SECOND,
             "the load is far ahead of the scan node",
         )
+        assert is_load_running(loader)
 
 
 def test_load_that_blocks_a_session_is_paced_before_scans_time_out(start_cluster):
@@ -226,3 +243,4 @@ def test_load_that_blocks_a_session_is_paced_before_scans_time_out(start_cluster
         start_lock_wait(cluster, stack, UPDATE_LOAN)
         start_load(loader)
         wait_until_load_is_paced(cluster)
+        assert is_load_running(loader)
