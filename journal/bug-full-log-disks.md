@@ -19,6 +19,8 @@ Three sources of WAL still passed the limit. `pg_switch_wal()` and `pg_create_re
 and the old row of `REPLICA IDENTITY FULL`, which can have 1 GB, is refused before it is logged. It cannot wait, because its page is locked.
 
 Several such rows or messages could each pass the check before any was inserted. Now each counts for the others from its check until its insertion.
+At first, `pg_switch_wal()` counted until its transaction ended, because its record is shorter than the space it takes. An independent tester (a model) of stops showed that idle transactions then
+made large records fail. A switch record now ends the count, and so does the end of a subtransaction. `test_open_transactions_that_have_switched_segments_leave_the_space_of_the_log` shows the former.
 
 **Not fixed.** A node must still refuse entries if another program fills its disk between two acknowledgements, or if a commit record with millions of
 subtransactions exceeds the reserve. Unless space is freed, recovery then needs a restart of the writer, which [keeps unlogged tables](bug-unlogged-rows-lost-at-stop.md).

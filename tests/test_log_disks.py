@@ -221,3 +221,31 @@ def test_large_records_at_once_leave_the_reserve_of_the_log(start_cluster):
             future.result()
         count_messages = f"SELECT div(pg_current_wal_insert_lsn() - '{start_lsn}', 36 << 20)"
         assert connection.execute(count_messages).fetchall() == [(1,)]
+
+
+def test_open_transactions_that_have_switched_segments_leave_the_space_of_the_log(start_cluster):
+    cluster = start_cluster(
+        FAST_STORE,
+        f"--config=log.max_bytes={128 << 20}",
+        "--config=storage.flush_interval=1s",
+        "--config=writer.bulk_log_reserve_mib=32",
+        "--config=writer.backpressure_timeout=1s",
+    )
+
+    def try_statement(connection, sql):
+        try:
+            # The portal of a prepared statement outlasts its execution.
+            return connection.execute(sql, prepare=True)
+        except psycopg.errors.InsufficientResources:
+            connection.execute("ROLLBACK; BEGIN")
+
+    def run_in_open_transaction(stack, sql):
+        connection = stack.enter_context(cluster.connect())
+        connection.execute("BEGIN")
+        wait_until(lambda: try_statement(connection, sql), f"the log has space for {sql!r}")
+
+    with ExitStack() as stack:
+        for _ in range(4):
+            run_in_open_transaction(stack, "SELECT pg_switch_wal()")
+        emit_message = "SELECT pg_logical_emit_message(false, '', repeat('x', 36 << 20))"
+        run_in_open_transaction(stack, emit_message)

@@ -78,9 +78,22 @@ fn get_limit_lsn() -> XLogRecPtr {
     }
 }
 
+/// The record of `pg_switch_wal()` is only a header, although it takes the rest of its segment.
+fn can_be_switch_record(start_lsn: XLogRecPtr, end_lsn: XLogRecPtr) -> bool {
+    const RECORD_HEADER_BYTES: u64 = 24;
+    const MAX_PAGE_HEADER_BYTES: u64 = 40;
+    let page_bytes = u64::from(pg_sys::XLOG_BLCKSZ);
+    let crosses_page = start_lsn / page_bytes != end_lsn / page_bytes;
+    end_lsn <= start_lsn + RECORD_HEADER_BYTES + MAX_PAGE_HEADER_BYTES * u64::from(crosses_page)
+}
+
 pub(crate) extern "C" fn observe_insertion(lsn: XLogRecPtr) {
     // SAFETY: the variable belongs to this thread.
-    release_admitted_bytes(lsn.saturating_sub(unsafe { pg_sys::ProcLastRecPtr }));
+    let start_lsn = unsafe { pg_sys::ProcLastRecPtr };
+    release_admitted_bytes(match can_be_switch_record(start_lsn, lsn) {
+        true => u64::MAX,
+        false => lsn - start_lsn,
+    });
     // An interrupt for the commit record would end the delay after the commit.
     if (lsn > get_limit_lsn() || is_reservation_due()) && !is_committing() {
         // SAFETY: the flag belongs to this thread and its signal handlers.
@@ -185,6 +198,8 @@ pub(crate) extern "C-unwind" fn delay_committed_batch(
     is_top_level: bool,
     _argument: *mut c_void,
 ) {
+    // An error that a savepoint catches can follow the admission of a record.
+    release_admitted_bytes(u64::MAX);
     if !is_top_level || phase != pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
         return;
     }
