@@ -493,6 +493,36 @@ def test_standby_waits_for_the_upload_of_a_restarted_writer(start_cluster, is_st
     assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
 
 
+def block_read_of_saved_files(cluster):
+    """The upload opens this file of writer1, and a FIFO blocks that like a hung tablespace."""
+    data_directory = cluster.get_node("writer1").data_directory
+    os.mkfifo(data_directory / "pgdata" / "lakeshared_unconfirmed_multixacts")
+
+
+def test_standby_takes_over_if_a_read_blocks_the_stop(start_cluster):
+    cluster = start_with_standby(start_cluster, "--config=writer.shutdown_timeout=15s")
+    cluster.start_node("writer2")
+    wait_for_standby(cluster, "writer2")
+    block_read_of_saved_files(cluster)
+    log_offset = len(cluster.read_log("writer2"))
+    os.kill(cluster.get_node("writer1").pid, signal.SIGTERM)
+    wait_for_message(cluster, "writer2", "elected", log_offset)
+    assert query_when_available(cluster, COUNT_SESSIONS) == [(0,)]
+    cluster.kill_nodes("writer1")
+
+
+def test_standby_takes_over_if_a_read_blocks_the_upload_of_a_restarted_writer(start_cluster):
+    cluster = stop_both_writers_during_store_outage(start_cluster)
+    block_read_of_saved_files(cluster)
+    cluster.set_store_faults()
+    log_offset = len(cluster.read_log("writer1"))
+    cluster.start_node("writer1")
+    wait_for_message(cluster, "writer1", "other writers wait", log_offset)
+    cluster.start_node("writer2")
+    assert query_when_available(cluster, COUNT_SESSIONS) == [(0,)]
+    cluster.kill_nodes("writer1")
+
+
 @pytest.mark.xfail(reason="a stopped node cannot be told from a lost one", raises=AssertionError)
 def test_writer_that_starts_without_the_stopped_one_keeps_unlogged_rows(start_cluster):
     cluster = stop_both_writers_during_store_outage(start_cluster)

@@ -10,6 +10,7 @@ use lakeshared_log_client::{Leadership, LogRecord};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
 
+use crate::file_watchdog::monitor_disk_access;
 use crate::pending_upload::{record_pending_upload, remove_pending_upload};
 use crate::saved_files::{
     check_upload, delete_saved_files, has_unlogged_relations, read_unconfirmed_stop,
@@ -25,7 +26,7 @@ const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The listing can fail if the server removes a file meanwhile.
 pub(crate) fn can_have_unlogged_relations(data_directory: &Path) -> bool {
-    has_unlogged_relations(data_directory).unwrap_or(true)
+    monitor_disk_access(|| has_unlogged_relations(data_directory)).unwrap_or(true)
 }
 
 /// Returns how long a clean stop of the server in `data_directory` may take.

@@ -10,6 +10,7 @@ use lakeshared_lease::{Decision, LeaseOwner, Observation, Phase, WriterStatus};
 use lakeshared_log_client::{Leadership, RelayClient, read_boot_clock, spawn_without_signals};
 use parking_lot::Mutex;
 
+use crate::file_watchdog::has_blocked_access;
 use crate::pending_upload::has_pending_upload;
 use crate::postmaster_probe::PostmasterProbe;
 use crate::server_messages::start_file_probe;
@@ -62,6 +63,8 @@ struct State {
     /// Zero once a log node has sent the statuses of the other writer nodes.
     first_campaign_time: Duration,
     has_upload_priority: bool,
+    /// Suspends `has_upload_priority`, which a blocked supervisor cannot clear.
+    is_upload_blocked: bool,
     decision: Decision,
 }
 
@@ -92,6 +95,7 @@ impl LeaseDriver {
                 is_exiting: false,
                 first_campaign_time: read_boot_clock() + FIRST_STATUS_TIMEOUT,
                 has_upload_priority: has_pending_upload(node),
+                is_upload_blocked: false,
                 decision: Decision::default(),
             }),
         });
@@ -211,6 +215,15 @@ impl LeaseDriver {
         let has_lease = leadership.is_some_and(|term| term.has_recent_renewal())
             && !state.decision.abandons_term();
         state.has_upload_priority &= !peer_statuses.iter().any(|status| status.holds_term());
+        let is_upload_blocked = state.has_upload_priority
+            && !has_lease
+            && (self.disk_probe.has_disk_failed() || has_blocked_access());
+        if is_upload_blocked && !state.is_upload_blocked {
+            tracing::error!(
+                "a disk blocks the upload of unlogged relations; other writers can start"
+            );
+        }
+        state.is_upload_blocked = is_upload_blocked;
         let observation = Observation {
             phase: state.phase,
             streamer_report,
@@ -219,9 +232,7 @@ impl LeaseDriver {
             is_ready: check_result == Some(true)
                 && now < state.campaign_time + CAMPAIGN_POLL_TIMEOUT
                 && !self.has_any_disk_failed(STANDBY_DISK_TIMEOUT),
-            has_upload_priority: state.has_upload_priority
-                && !has_lease
-                && !self.disk_probe.has_disk_failed(),
+            has_upload_priority: state.has_upload_priority && !has_lease && !is_upload_blocked,
             peer_statuses: &peer_statuses,
         };
         if !observation.peer_statuses.is_empty() {

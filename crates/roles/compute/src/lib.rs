@@ -4,6 +4,7 @@ mod access_rules;
 mod access_rules_check;
 mod clean_stop;
 mod data_directory;
+mod file_watchdog;
 mod initdb;
 mod lease_driver;
 mod pending_upload;

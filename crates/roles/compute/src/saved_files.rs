@@ -27,6 +27,7 @@ use walkdir::WalkDir;
 
 use lakeshared_installation::recreate_directory;
 
+use crate::file_watchdog::monitor_disk_access;
 use crate::stop_record::read_stop_lsn;
 
 const SAVED_FILES_DIRECTORY: &str = "writer";
@@ -280,7 +281,7 @@ fn read_extent(root: &Path, extent: &Extent) -> anyhow::Result<serde_bytes::Byte
 fn read_part(root: &Path, parts: &[Vec<Extent>], lsn: Lsn, index: usize) -> anyhow::Result<Part> {
     let mut extents = Vec::new();
     for extent in &parts[index] {
-        let data = read_extent(root, extent)
+        let data = monitor_disk_access(|| read_extent(root, extent))
             .with_context(|| format!("cannot read {}", extent.path.display()))?;
         extents.push((extent.clone(), data));
     }
@@ -298,7 +299,7 @@ fn read_part(root: &Path, parts: &[Vec<Extent>], lsn: Lsn, index: usize) -> anyh
 
 /// Returns a hash of everything that [`upload_saved_files`] would upload.
 pub(crate) fn compute_checksum(root: &Path, lsn: Lsn) -> anyhow::Result<[u8; blake3::OUT_LEN]> {
-    let parts = plan_parts(root)?;
+    let parts = monitor_disk_access(|| plan_parts(root))?;
     let hash_part = |&index: &usize| {
         let body = postcard::to_stdvec(&read_part(root, &parts, lsn, index)?)?;
         anyhow::Ok(<[u8; blake3::OUT_LEN]>::from(blake3::hash(&body)))
@@ -320,7 +321,7 @@ pub fn upload_saved_files(
     log_id: u64,
     lsn: Lsn,
 ) -> anyhow::Result<()> {
-    let parts = plan_parts(root)?;
+    let parts = monitor_disk_access(|| plan_parts(root))?;
     let stop = StopId {
         lsn,
         log_id,

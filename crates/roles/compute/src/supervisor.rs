@@ -25,6 +25,7 @@ use crate::data_directory::{
     CLUSTER_CONFIG_NAME, StartState, remove_system_settings, replace_settings_files,
     write_configuration, write_topology,
 };
+use crate::file_watchdog::monitor_disk_access;
 use crate::lease_driver::{HeldTerm, LeaseDriver};
 use crate::pending_upload::{finish_pending_upload, has_pending_upload};
 use crate::proxy_drain::wait_for_proxies;
@@ -248,7 +249,7 @@ impl Supervisor<'_> {
                 server.kill_postmaster()?;
             }
         }
-        server.stop()?;
+        monitor_disk_access(|| server.stop())?;
         if let Some((term, leadership)) = term.zip(leadership) {
             // Until the lease expires, the standby has time to learn of the upload.
             if !(has_upload_priority && term.has_standby()) {
@@ -412,6 +413,9 @@ impl Supervisor<'_> {
             term.enter_phase(Phase::Stopping { deadline });
             start_time + timeout
         };
+        // `compute_timeout` lists the tablespaces, whose disks can hang.
+        let deadline = boot_time + config.writer.shutdown_timeout;
+        term.enter_phase(Phase::Stopping { deadline });
         set_deadline();
         if let Some(driver) = &self.lease_driver {
             // Log nodes that restart meanwhile do not renew the lease.
