@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -101,6 +102,23 @@ def test_backup_succeeds_if_an_overlapping_one_takes_its_name(cluster):
         assert "Backed up" in run_backup(cluster, proxied_path)
         wait_until(lambda: other_outputs[0], "the other backup has succeeded")
     assert "No problem found" in run_program("lakeshared", "verify", f"--config={direct_path}")
+
+
+@pytest.mark.parametrize("damage", [flip_bit, Path.unlink])
+def test_damaged_access_rules_fail_the_backup_and_stay_out_of_it(cluster, damage):
+    backup_path = write_backup_config(cluster, f"rules_{damage.__name__}")
+    run_backup(cluster, backup_path)
+    path = cluster.bucket_directory / "access" / "rules"
+    content = path.read_bytes()
+    damage(path)
+    try:
+        with pytest.raises(RuntimeError, match="cannot copy the access rules"):
+            run_backup(cluster, backup_path)
+    finally:
+        path.parent.mkdir(exist_ok=True)
+        path.write_bytes(content)
+    assert len(list_backups(backup_path)) == 2
+    assert "No problem found" in run_program("lakeshared", "verify", f"--config={backup_path}")
 
 
 def test_cluster_with_the_same_id_is_refused(cluster):

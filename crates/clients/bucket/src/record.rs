@@ -76,14 +76,18 @@ impl WriteHistory {
     }
 }
 
+fn decode_content<T: Record>(name: &str, content: &[u8]) -> Result<(WriteHistory, T), BucketError> {
+    decode_record(content).map_err(|message| BucketError::Corrupt {
+        name: name.into(),
+        message,
+    })
+}
+
 fn parse_download<T: Record>(
     name: &str,
     (content, etag): (Bytes, Option<String>),
 ) -> Result<Versioned<T>, BucketError> {
-    let (history, value) = decode_record(&content).map_err(|message| BucketError::Corrupt {
-        name: name.into(),
-        message,
-    })?;
+    let (history, value) = decode_content(name, &content)?;
     let version = build_version(name, etag, history)?;
     Ok(Versioned { value, version })
 }
@@ -118,6 +122,14 @@ impl Bucket {
         download
             .map(|download| parse_download(name, download))
             .transpose()
+    }
+
+    /// Returns the bytes of a record for a copy. Fails unless they decode.
+    pub fn read_record_content<T: Record>(&self, name: &str) -> Result<Option<Bytes>, BucketError> {
+        let download = self.download_if_exists(name)?;
+        let check_content =
+            |(content, _): (Bytes, _)| decode_content::<T>(name, &content).map(|_| content);
+        download.map(check_content).transpose()
     }
 
     /// Sends one conditional GET, which transfers the record only if it is not at `known_version`.

@@ -16,7 +16,7 @@ use super::WorkDirectory;
 use super::restore::TargetOptions;
 use super::snapshot::connect_to_bucket;
 use crate::admin::ConfigFile;
-use crate::cluster::check_empty;
+use crate::cluster::{check_empty, read_access_rules};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -122,19 +122,21 @@ fn read_or_create_record<T: Record>(
     result.or_else(|error| Ok(bucket.read_record(name)?.ok_or(error)?.value))
 }
 
-/// Copies the records that a restore reads, besides snapshots and the log's registry.
-fn copy_records(endpoints: &Endpoints) -> anyhow::Result<()> {
+fn copy_cluster_record(endpoints: &Endpoints) -> anyhow::Result<()> {
     let (source, destination) = (&endpoints.source, &endpoints.destination);
     let mut record = ClusterRecord::read(source, &endpoints.config)?.value;
     record.directory.clear();
-    destination.overwrite_record(RECORD_NAME, &record, || Ok(true))?;
-    let name = AccessRulesRecord::OBJECT_NAME;
-    let read_rules = || match source.get_object(name) {
-        // A restore reports a record that must exist.
-        Err(BucketError::NotFound { .. }) => Ok(None),
-        result => result.map(Some),
-    };
-    Ok(destination.synchronize_object(name, read_rules)?)
+    Ok(destination.overwrite_record(RECORD_NAME, &record, || Ok(true))?)
+}
+
+/// All backups share the destination's copy, so it stays if the source's is damaged or lost.
+fn copy_rules_record(endpoints: &Endpoints) -> anyhow::Result<()> {
+    let (source, name) = (&endpoints.source, AccessRulesRecord::OBJECT_NAME);
+    read_access_rules(source, &endpoints.config)?;
+    let read_content = || source.read_record_content::<AccessRulesRecord>(name);
+    Ok(endpoints
+        .destination
+        .synchronize_object(name, read_content)?)
 }
 
 fn run_backup(
@@ -143,7 +145,14 @@ fn run_backup(
     work_directory: &Path,
 ) -> anyhow::Result<()> {
     let (config, destination) = (&endpoints.config, &endpoints.destination);
-    copy_records(endpoints)?;
+    copy_cluster_record(endpoints)?;
+    // The rows are still worth a backup if the rules are damaged. Any other failure can leave outdated rules.
+    let rules_result = match copy_rules_record(endpoints) {
+        Err(error) if matches!(error.downcast_ref(), Some(BucketError::Unavailable { .. })) => {
+            return Err(error);
+        }
+        result => result,
+    };
     let position = TargetOptions::default().open_source(config, work_directory)?;
     // The position belongs to the same cluster only if that still exists.
     load_source_topology(config)?;
@@ -164,5 +173,7 @@ fn run_backup(
     let now = SystemTime::now();
     let cleanup_result = delete_old_backups(destination, config.shard_map, config.retention, now);
     result?;
+    rules_result
+        .context("cannot copy the access rules, so the destination keeps its previous ones")?;
     cleanup_result.context("cannot delete old backups")
 }
