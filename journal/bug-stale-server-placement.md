@@ -11,8 +11,9 @@
 | Rejected option | Reason |
 |---|---|
 | A storage node's refusal carries the placement | It needs a new message, and each backend would have to pass the placement to the others |
+| Also wait while another repair is due | Built. An independent tester (a model) of the fix showed that a reader without the store then kept a lost storage node's shards on one follower |
 | Also wait for a server that does not answer | A lost reader would delay every change |
 
-**Cost and limit.** Such a partition prolongs the change, up to `--drain-timeout`. After that the server is stranded as before, and so is a server of d61702b, which reports no generation.
+**Cost and limit.** Such a partition prolongs the change, up to `--drain-timeout` or the next repair. After that the server is stranded as before, and so is a server of d61702b, which reports no generation.
 
 **Test.** `tests/test_stale_placement.py`.

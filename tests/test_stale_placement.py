@@ -2,13 +2,40 @@
 
 import subprocess
 import threading
+from contextlib import contextmanager
 
 import pytest
 
-from harness.cluster import get_program
+from harness.cluster import get_program, wait_until
 from harness.store_proxy import record_store_requests
 
 ROW_COUNT = 200_000
+
+
+@contextmanager
+def route_through_store_proxy(cluster, name):
+    """Restarts the server `name`. Yields an event that cuts it off from the store while set."""
+    is_cut_off = threading.Event()
+    with record_store_requests(cluster, lambda _: not is_cut_off.is_set()) as (proxied_path, _):
+        config_text = cluster.config_path.read_text()
+        cluster.run_local_command("stop", name)
+        cluster.config_path.write_text(proxied_path.read_text())
+        cluster.start()
+        cluster.config_path.write_text(config_text)
+        yield is_cut_off
+        is_cut_off.clear()
+        cluster.stop()
+
+
+@contextmanager
+def start_waiting_command(cluster, arguments, server_name):
+    command = [get_program("lakeshared"), *arguments, f"--config={cluster.config_path}"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert any(line.startswith(f"Waiting for {server_name}") for line in process.stderr)
+            yield process
+        finally:
+            process.kill()
 
 
 @pytest.mark.parametrize(
@@ -22,25 +49,27 @@ def test_previous_followers_serve_a_writer_with_the_earlier_placement(start_clus
         "--set=shared_buffers=2MB",
         "--set=lakeshared.columnar=off",
     )
-    is_cut_off = threading.Event()
-    with record_store_requests(cluster, lambda _: not is_cut_off.is_set()) as (proxied_path, _):
-        config_text = cluster.config_path.read_text()
-        cluster.run_local_command("stop", "writer1")
-        cluster.config_path.write_text(proxied_path.read_text())
-        cluster.start()
-        cluster.config_path.write_text(config_text)
+    with route_through_store_proxy(cluster, "writer1") as is_cut_off:
         cluster.query(f"CREATE TABLE loans AS SELECT generate_series(1, {ROW_COUNT}) AS id")
-
         is_cut_off.set()
-        command = [get_program("lakeshared"), *arguments, f"--config={cluster.config_path}"]
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-            try:
-                assert any(line.startswith("Waiting for writer1") for line in process.stderr)
-                assert cluster.query("SELECT count(*) FROM loans") == [(ROW_COUNT,)]
-                assert process.poll() is None
-            finally:
-                is_cut_off.clear()
+        with start_waiting_command(cluster, arguments, "writer1") as process:
+            assert cluster.query("SELECT count(*) FROM loans") == [(ROW_COUNT,)]
+            assert process.poll() is None
+            is_cut_off.clear()
             output = process.stderr.read()
-        assert process.returncode == 0, output
+            assert process.wait() == 0, output
         assert cluster.query("SELECT count(*) FROM loans") == [(ROW_COUNT,)]
-        cluster.stop()
+
+
+def test_reader_with_the_earlier_placement_delays_no_repair(start_cluster):
+    cluster = start_cluster("--readers=1", "--storage-nodes=3", "--config=repair.delay=15s")
+
+    def has_repair_begun():
+        lines = (cluster.read_log("storage1") + cluster.read_log("storage2")).splitlines()
+        return any("moving the shards" in line and "storage3" not in line for line in lines)
+
+    with route_through_store_proxy(cluster, "reader1") as is_cut_off:
+        is_cut_off.set()
+        with start_waiting_command(cluster, ["remove-nodes", "scan2"], "reader1"):
+            cluster.kill_nodes("storage3")
+            wait_until(has_repair_begun, "the shards of storage3 move")

@@ -253,7 +253,8 @@ impl Change<'_> {
         self.apply_step(Placement::finish_change)
     }
 
-    /// Also waits for each server that answers and has not read the current placement.
+    /// Also waits for each server that answers and has not read the current placement, unless a
+    /// repair is due.
     pub(crate) fn wait_for_earlier_scans(&self, timeout: Duration) {
         let generation = self.config.get_placement().get_generation();
         let mut reported_names = HashSet::new();
@@ -279,7 +280,7 @@ impl Change<'_> {
                     && (server.placement_generation).is_some_and(|known| known < generation)
                 {
                     // It still sends its requests to the previous followers.
-                    has_earlier_scan = true;
+                    has_earlier_scan |= !matches!(self.get_plan().shards, ShardPlan::Move { .. });
                     if reported_names.insert(report.name.clone()) {
                         self.report_progress(&format!(
                             "Waiting for {} to read the placement from the object store",
