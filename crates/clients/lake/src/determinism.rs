@@ -37,9 +37,10 @@ pub fn get_creation_time() -> SystemTime {
     }
 }
 
-/// Returns the age of a cached value. A simulation's clock is faster than the real one, so it has expired there.
+/// Returns the age of a cached value. In a simulation, the seed decides whether it has expired.
 pub fn get_cache_age(read_time: Instant) -> Duration {
     match is_thread_deterministic() {
+        true if generate_unique_id().is_multiple_of(2) => Duration::ZERO,
         true => Duration::MAX,
         false => read_time.elapsed(),
     }
