@@ -33,6 +33,7 @@ apply their limit to the fullest node. Beyond it, an adaptive scan stays on its 
 | Each coordinator counts 1 MiB for every node | Cursors that stay on one node would lose most of their room |
 
 Fewer cursors that use several nodes fit, and one full node moves large results on all nodes to the row path. Results that start together, or between two polls, can exceed the limit.
+An independent tester (a model) of this fix measured up to 82 MiB of 64 on eight nodes, which then refused every other session's large scan. Sessions with few scans are now admitted until a peer is at 1.5 times its limit.
 The streams of final aggregations are not counted.
 
 **Test.** `tests/test_scan_cursors.py`.

@@ -18,6 +18,9 @@ const SHARED_CURSOR_FRACTION: f64 = 0.875;
 /// that have at most this many queries on the node.
 const MAX_RESERVE_QUERY_COUNT: usize = 4;
 
+/// Another node's use is known only from polls, so one backend's cursors can take it beyond its
+/// limit. The reserve of the other backends ends here instead.
+const MAX_PEER_CURSOR_FRACTION: f64 = 1.5;
 /// A node with fewer streams limits no other coordinator, however many cursors it has itself.
 const MIN_REPORTED_STREAM_COUNT: usize = 16;
 
@@ -120,10 +123,34 @@ impl QueryServer {
 
     /// Any other node can get a stream of the result, also after its first batch.
     pub(super) fn is_cursor_limit_exceeded(&self, id: &QueryId) -> bool {
-        let fraction = (self.query_resources.get_cursor_memory_fraction())
-            .max(self.peers.get_max_cursor_fraction());
-        fraction > 1.0
-            || (fraction > SHARED_CURSOR_FRACTION
-                && self.admission.count_backend_queries(id) > MAX_RESERVE_QUERY_COUNT)
+        exceeds_cursor_limit(
+            self.query_resources.get_cursor_memory_fraction(),
+            self.peers.get_max_cursor_fraction(),
+            || self.admission.count_backend_queries(id),
+        )
+    }
+}
+
+fn exceeds_cursor_limit(
+    own_fraction: f64,
+    peer_fraction: f64,
+    count_backend_queries: impl FnOnce() -> usize,
+) -> bool {
+    own_fraction > 1.0
+        || peer_fraction > MAX_PEER_CURSOR_FRACTION
+        || (own_fraction.max(peer_fraction) > SHARED_CURSOR_FRACTION
+            && count_backend_queries() > MAX_RESERVE_QUERY_COUNT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overshoot_on_a_peer_leaves_the_reserve_to_other_backends() {
+        assert!(exceeds_cursor_limit(0.5, 1.3, || 100));
+        assert!(!exceeds_cursor_limit(0.5, 1.3, || 1));
+        assert!(exceeds_cursor_limit(0.5, 1.6, || 1));
+        assert!(exceeds_cursor_limit(1.1, 0.0, || 1));
     }
 }
