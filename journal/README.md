@@ -156,13 +156,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A stored value blocked every later `ALTER SYSTEM`](bug-alter-system-stored-value.md)
 - [A prepared plan under `as_of` read the wrong tables](bug-as-of-cached-plan.md)
 - [A cursor read current rows with the privileges of an earlier LSN](bug-as-of-cursor-privileges.md)
-- [Open: a role change fails an as_of cursor on a truncated table](bug-as-of-cursor-role-change.md)
+- [A role change failed an as_of cursor on a truncated table](bug-as-of-cursor-role-change.md)
 - [A change of as_of with an open cursor ended the session](bug-as-of-ends-session.md)
 - [`as_of` in a connection string read a time that was hours off](bug-as-of-initial-time-zone.md)
 - [A reader showed part of a later transaction under `as_of`](bug-as-of-prefetched-pages.md)
 - [A delayed transaction blocked point reads](bug-backpressure-blocks-reads.md)
 - [Any role could fill the log disks](bug-backpressure-bypass.md)
 - [Backups inherited a damaged file](bug-backup-damaged-destination.md)
+- [A backup copied damaged access rules over the intact ones](bug-backup-damaged-rules.md)
 - [A backup passed as its cluster, and another cluster as a backup's source](bug-backup-identity.md)
 - [A cleanup deleted files of a complete backup](bug-backup-reused-names.md)
 - [A continuous backup failed for good after a rotation of the secret](bug-backup-secret-rotation.md)
@@ -182,6 +183,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The aggregate cache gave hidden rows to a role's expressions](bug-cache-hidden-rows.md)
 - [Two tests of lost cache files sometimes damaged no file that a scan needed](bug-cache-loss-tests.md)
 - [A cached state outlived the definition of another column](bug-cache-other-columns.md)
+- [During a storage outage, another query's cached state blocked an aggregation](bug-cache-storage-outage.md)
 - [The aggregate cache's work had no bound](bug-cache-without-budget.md)
 - [A cancelled `COMMIT` failed although it committed](bug-cancelled-commit.md)
 - [A rollback during `VACUUM FULL pg_class` deleted a committed table](bug-catalog-rewrite-rollback.md)
@@ -195,7 +197,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Page reads of highly compressed values took gigabytes](bug-compressed-value-page-reads.md)
 - [Concurrent page reads of a wide table had no common memory limit](bug-concurrent-wide-page-reads.md)
 - [A `RANGE` frame over a constant sort key failed](bug-constant-range-key.md)
-- [Statements that need no writer wait in a log outage right after DDL (open)](bug-control-statements-in-log-outage.md)
+- [Statements that need no writer waited in a log outage right after DDL](bug-control-statements-in-log-outage.md)
 - [Copies of one query chose different rows among ties](bug-copied-choice.md)
 - [Copies of a database shared Iceberg field IDs](bug-copied-database-field-ids.md)
 - [A copied sequence returned committed values again](bug-copied-sequence.md)
@@ -244,6 +246,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A failed repair kept its temporary file](bug-failed-repair-file.md)
 - [A scan node with a failed disk kept taking queries](bug-failed-scan-disk.md)
 - [An idle server with a failed disk kept its role](bug-failed-server-disk.md)
+- [A failing join key ignored the other keys](bug-failing-join-key.md)
 - [An owner that could not upload kept its shards](bug-failing-owner.md)
 - [A failover needed the credential service](bug-failover-credentials.md)
 - [An outer join `ON false` tested every pair of rows](bug-false-join-condition.md)
@@ -364,6 +367,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A plan switch crashed another extension](bug-other-extension-plan-switch.md)
 - [Another extension's ColumnarScan failed in parallel workers](bug-other-extension-scan-name.md)
 - [A columnar scan omitted rows that another extension supplies](bug-other-extension-scan.md)
+- [One of two overlapping backups failed](bug-overlapping-backup-name.md)
 - [Overlapping Iceberg publications stopped garbage collection](bug-overlapping-history-pins.md)
 - [An owner whose routine images all failed kept its shard](bug-owner-without-images.md)
 - [`pg_dump -j` through `reader_dsn` failed or mixed two snapshots](bug-parallel-dump-readers.md)
@@ -384,6 +388,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [ROLLBACK PREPARED found its WAL segment removed](bug-prepared-wal-removed.md)
 - [The write probe accepted a follower that could not publish](bug-probe-stores-nothing.md)
 - [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
+- [A request ran long after its client had disconnected](bug-proxy-abandoned-request.md)
 - [A moved statement's literal took another time zone](bug-proxy-analysis-conditions.md)
 - [Valid sessions ended because their state read back differently](bug-proxy-equal-state.md)
 - [Valid logins through a proxy failed](bug-proxy-logins.md)
@@ -394,6 +399,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The proxy lost track of pending requests](bug-proxy-reply-order.md)
 - [A new login got a connection that the server would have refused](bug-proxy-reused-login.md)
 - [State that reached a proxy's next client](bug-proxy-session-leaks.md)
+- [An idle asyncpg client kept its server connection](bug-proxy-unsynced-prepare.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
 - [A read-only query stalled ingest while it pruned](bug-pruning-stalls-ingest.md)
 - [A read beyond the end of an index returned zeros, and a corrupt index committed](bug-read-beyond-fork-end.md)
@@ -406,6 +412,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A recheck read parameters and CTEs that nothing had set](bug-recheck-state.md)
 - [A recheck over `UNION ALL` skipped rows](bug-rechecked-union.md)
 - [A comparison of records lost the collations of their fields](bug-record-collation.md)
+- [A semi-join reducer raised the error of an excluded row](bug-reducer-error.md)
 - [A text filter was refused after its first row](bug-refusal-after-first-row.md)
 - [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
 - [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
@@ -453,6 +460,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A reader reported index corruption in a dropped database](bug-session-in-dropped-database.md)
 - [A shard without a running follower stops trimming and garbage collection (open)](bug-shard-without-follower.md)
 - [The test of CPU shares failed under load](bug-share-test.md)
+- [Two runs of one storage simulation differed](bug-simulation-real-clock.md)
 - [`set-log-members log4` left one copy of the log](bug-single-log-member.md)
 - [Writes stayed refused after max_slot_wal_keep_size was lowered](bug-skipped-checkpoint-keeps-backpressure.md)
 - [An `EXISTS` that `OR` skips failed the query](bug-skipped-exists-error.md)
@@ -547,6 +555,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Sessions hung behind a process that waited for the log](bug-waits-without-majority.md)
 - [A read of a warm stripe waited for the object store](bug-warm-stripe.md)
 - [A load of a wide table made all scans time out](bug-wide-load.md)
+- [A window `count` of a constant row ignored its `FILTER`](bug-window-filter.md)
 - [A write failed with the scan node of its subquery](bug-write-subquery-scans.md)
 - [A join with `XMLTABLE` failed during planning](bug-xmltable-local-input.md)
 - [Settings of 0 were accepted](bug-zero-settings.md)
