@@ -26,6 +26,7 @@ which therefore still counts there. A refresh that leaves a view empty repeats n
 
 A new tester (a model) showed that a function's own `max_parallel_workers_per_gather` let a worker read a view without a trace in the counters. The refresh now also sets `max_parallel_workers = 0`.
 In a database with a function that names this setting too, locks count as before, since a false cycle is the lesser harm. `test_view_is_refreshed_after_an_input_that_a_worker_can_read` has both cases.
+`test_function_that_sets_max_parallel_workers_causes_no_false_cycle` is an expected failure.
 
 A view that failed for a handler's result, as by dividing by it, made the cut-over fail. A failed refresh is now repeated for as long as others succeed, in the second phase too.
 So a view that always fails is reported later: after the other views that call a function are stable.

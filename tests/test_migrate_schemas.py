@@ -206,6 +206,23 @@ def test_view_is_refreshed_after_an_input_that_a_worker_can_read(cluster, stock_
     assert run_sql(migration.target, "TABLE report") == [(7,)]
 
 
+@pytest.mark.xfail(reason="a lock counts as a read if a worker can start", strict=False)
+def test_function_that_sets_max_parallel_workers_causes_no_false_cycle(cluster, stock_dsn):
+    schema = """
+        CREATE FUNCTION unused() RETURNS int SET max_parallel_workers = 2 RETURN 1;
+        CREATE FUNCTION get_key(name text) RETURNS uuid LANGUAGE plpgsql AS $$BEGIN
+            RETURN CASE name WHEN 'batch' THEN (SELECT key FROM public.batch)
+                WHEN 'report' THEN (SELECT key FROM public.report) ELSE gen_random_uuid() END;
+            EXCEPTION WHEN OTHERS THEN RETURN NULL; END$$;
+        CREATE MATERIALIZED VIEW report AS SELECT get_key('batch') AS key;
+        CREATE MATERIALIZED VIEW batch AS SELECT get_key('new') AS key;
+        REFRESH MATERIALIZED VIEW batch; REFRESH MATERIALIZED VIEW report"""
+    migration = Migration(cluster, stock_dsn, "false_cycle_with_workers", schema)
+    migration.run_command("start")
+    migration.run_command("cut-over")
+    migration.check_equal_rows("SELECT count(*) FROM report JOIN batch USING (key)")
+
+
 def test_view_that_fails_for_the_result_of_a_handler_is_refreshed_again(cluster, stock_dsn):
     """`share` fails before `total` has its final row, and `rate` before `offset_total` has."""
     schema = """
