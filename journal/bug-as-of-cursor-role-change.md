@@ -22,4 +22,5 @@ It first waits for storage, for at most `lakeshared.freshness_timeout`. If it do
 **Cost.** A scan of four shared catalogs, where the statement used to fail.
 
 **Tests.** `test_only_a_change_of_its_memberships_interrupts_an_as_of_cursor`, `test_cursor_on_a_truncated_table_survives_an_unrelated_role_change` and
-`test_only_a_revocation_stops_a_cursor_on_a_truncated_table`. `test_current_privileges_keep_a_cursor_on_a_truncated_table` is an expected failure. Two tests of log outages also grant a parameter, so that they still reach the check.
+`test_only_a_revocation_stops_a_cursor_on_a_truncated_table`. `test_current_privileges_keep_a_cursor_on_a_truncated_table` and
+`test_role_that_is_newer_than_the_lsn_keeps_a_cursor_on_a_truncated_table` are expected failures. Two tests of log outages also grant a parameter, so that they still reach the check.

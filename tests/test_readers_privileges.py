@@ -180,6 +180,23 @@ def test_current_privileges_keep_a_cursor_on_a_truncated_table(scenario):
     assert scenario.reader.execute("FETCH counts").fetchall() == [(0,)]
 
 
+@pytest.mark.xfail(reason="a newer role's privileges are read in the newest view", strict=False)
+def test_role_that_is_newer_than_the_lsn_keeps_a_cursor_on_a_truncated_table(cluster, scenario):
+    scenario.run_on_writer("CREATE ROLE {user}_new LOGIN PASSWORD 'secret' IN ROLE {group}")
+    scenario.run_on_writer("GRANT SET ON PARAMETER lakeshared.current_privileges TO {user}_new")
+    scenario.run_on_writer(GRANT_AS_OF + "_new; TRUNCATE counter")
+    with psycopg.connect(
+        cluster.reader_dsn, user=f"{scenario.user}_new", password="secret", autocommit=True
+    ) as reader:
+        reader.execute(f"SET statement_timeout = '20s'; SET search_path = {scenario.user}")
+        reader.execute("SET lakeshared.current_privileges = on")
+        reader.execute(f"SET lakeshared.as_of = '{scenario.lsn}'")
+        reader.execute("BEGIN; DECLARE counts CURSOR FOR TABLE counter")
+        scenario.run_on_writer("CREATE TABLE unrelated ()")
+        assert reader.execute("TABLE allowed_ids").fetchall() == [(1,)]
+        assert reader.execute("FETCH counts").fetchall() == [(0,)]
+
+
 def test_role_of_an_earlier_position_is_not_kept(scenario):
     scenario.run_on_writer(GRANT_AS_OF + "; REVOKE {group} FROM {user}")
     scenario.set_as_of()
