@@ -25,12 +25,22 @@ INITDB_OPTIONS = [
     "--locale-provider=builtin",
     "--builtin-locale=C.UTF-8",
 ]
+BASE_BACKUP_OPTIONS = [
+    "--write-recovery-conf",
+    "--create-slot",
+    "--slot=standby",
+    "--checkpoint=fast",
+    "--no-sync",
+]
 SETTINGS = ["fsync=off", "wal_level=logical", "timezone=UTC", "unix_socket_directories="]
 
 
 @contextmanager
-def run_stock_server(*extra_settings: str) -> Iterator[str]:
-    """Yields the server's connection string. Each of `extra_settings` is NAME=VALUE."""
+def run_stock_server(*extra_settings: str, primary_dsn: str | None = None) -> Iterator[str]:
+    """Yields the server's connection string. Each of `extra_settings` is NAME=VALUE.
+
+    With `primary_dsn`, the server is a standby of that one, with the replication slot `standby`.
+    """
     account = pwd.getpwnam("nobody") if os.geteuid() == 0 else None
     with create_public_directory() as directory, reserve_port_range() as port:
         root, data_directory = directory / "installation", directory / "data"
@@ -49,7 +59,14 @@ def run_stock_server(*extra_settings: str) -> Iterator[str]:
             )
 
         settings = [*SETTINGS, *extra_settings, "listen_addresses=127.0.0.1", f"port={port}"]
-        run_server_program("initdb", *INITDB_OPTIONS, *(f"--set={item}" for item in settings))
+        if primary_dsn:
+            data_directory.chmod(0o700)
+            run_server_program("pg_basebackup", f"--dbname={primary_dsn}", *BASE_BACKUP_OPTIONS)
+            with (data_directory / "postgresql.conf").open("a") as config_file:
+                for name, _, value in (item.partition("=") for item in settings):
+                    config_file.write(f"{name} = '{value}'\n")
+        else:
+            run_server_program("initdb", *INITDB_OPTIONS, *(f"--set={item}" for item in settings))
         run_server_program("pg_ctl", "start", f"--log={data_directory / 'server.log'}")
         try:
             yield f"host=127.0.0.1 port={port} user=postgres dbname=postgres"

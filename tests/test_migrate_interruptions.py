@@ -2,10 +2,11 @@
 
 import shutil
 import signal
+from contextlib import ExitStack, suppress
 
 import psycopg
 import pytest
-from psycopg.conninfo import make_conninfo
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from harness.cluster import get_program, wait_until
 from harness.migration import BLOCKING_VIEW, COUNT_REPLICATION_OBJECTS, Migration, run_sql
@@ -139,3 +140,60 @@ def test_slot_without_its_publication_counts_as_lost(cluster, stock_dsn):
         migration.run_command("start")
     migration.run_command("cancel")
     assert run_sql(migration.source, COUNT_REPLICATION_OBJECTS) == [(0,)]
+
+
+def synchronize_replication_slot(migration, standby_dsn):
+    """Makes the migration's slot a failover slot, and waits until the standby has a copy."""
+    [(name,)] = run_sql(
+        migration.source, "SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical'"
+    )
+    run_sql(migration.target, f"ALTER SUBSCRIPTION {name} DISABLE")
+    query = f"SELECT 1 FROM pg_replication_slots WHERE slot_name = '{name}' AND NOT active"
+    wait_until(lambda: run_sql(migration.source, query), "the slot is inactive")
+    run_sql(migration.target, f"ALTER SUBSCRIPTION {name} SET (failover)")
+    run_sql(migration.target, f"ALTER SUBSCRIPTION {name} ENABLE")
+
+    def try_slot_synchronization():
+        run_sql(migration.source, "SELECT pg_log_standby_snapshot()")
+        # It fails while the slot is ahead of the standby's WAL.
+        with suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+            run_sql(standby_dsn, "SELECT pg_sync_replication_slots()")
+        return run_sql(standby_dsn, "SELECT 1 FROM pg_replication_slots WHERE NOT temporary")
+
+    wait_until(try_slot_synchronization, "the standby has the slot")
+
+
+@pytest.mark.xfail(reason="the source's timeline is not checked", strict=False)
+def test_cut_over_without_comparison_detects_commits_that_a_source_failover_lost(cluster):
+    with ExitStack() as standby_stack:
+        with run_stock_server() as primary_dsn:
+            schema = "CREATE TABLE payments (id serial PRIMARY KEY)"
+            migration = Migration(cluster, primary_dsn, "source_failover", schema)
+            standby_dsn = standby_stack.enter_context(
+                run_stock_server("hot_standby_feedback=on", primary_dsn=primary_dsn)
+            )
+            migration.source = make_conninfo(
+                migration.source,
+                host="127.0.0.1,127.0.0.1",
+                port=",".join(conninfo_to_dict(dsn)["port"] for dsn in [primary_dsn, standby_dsn]),
+                target_session_attrs="primary",
+            )
+            migration.run_command("start")
+            synchronize_replication_slot(migration, standby_dsn)
+            run_sql(standby_dsn, "ALTER SYSTEM SET primary_conninfo = ''")
+            run_sql(standby_dsn, "SELECT pg_reload_conf()")
+            wait_until(
+                lambda: not run_sql(standby_dsn, "TABLE pg_stat_wal_receiver"),
+                "the standby receives no WAL",
+            )
+            run_sql(migration.source, PAYMENT)
+            wait_until(
+                lambda: run_sql(migration.target, "TABLE payments"), "the cluster has the payment"
+            )
+        assert run_sql(standby_dsn, "SELECT pg_promote()") == [(True,)]
+        # The new timeline passes the LSN that the cluster has applied.
+        run_sql(standby_dsn, "CREATE TABLE wal_padding AS SELECT generate_series(1, 10000)")
+        with migration.spawn_command("cut-over", "--comparison-jobs=0") as process:
+            process.communicate(timeout=60)
+        if process.returncode == 0:
+            migration.check_equal_rows("TABLE payments")
