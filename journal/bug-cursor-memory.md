@@ -36,4 +36,7 @@ Fewer cursors that use several nodes fit, and one full node moves large results 
 An independent tester (a model) of this fix measured up to 82 MiB of 64 on eight nodes, which then refused every other session's large scan. Sessions with few scans are now admitted until a peer is at 1.5 times its limit.
 The streams of final aggregations are not counted.
 
-**Test.** `tests/test_scan_cursors.py`.
+**Cursors over aggregations (open).** A test writer (a model) opened 40 cursors over 500,000 groups. Their coordinator reported 84 to 90 MiB of query memory with a limit of 64 MiB,
+and the other three of four nodes 7 MiB. The cause was not traced, and no fix was tried.
+
+**Test.** `tests/test_scan_cursors.py`. `test_cursors_over_a_large_aggregation_take_bounded_memory` is an expected failure.

@@ -173,3 +173,28 @@ def test_cursors_of_other_coordinators_take_bounded_memory(start_cluster):
         growth_mib = (measure_non_table_memory_bytes(cluster, "scan1") - initial_bytes) >> 20
         # The factor of 2 allows for freed memory that the allocator retains.
         assert growth_mib <= 2 * memory_limit_mib
+
+
+@pytest.mark.xfail(reason="cursors over aggregations exceed the node's query memory", strict=False)
+def test_cursors_over_a_large_aggregation_take_bounded_memory(start_cluster):
+    memory_limit_mib = 64
+    cluster = start_cluster(
+        "--log-nodes=1",
+        "--storage-nodes=1",
+        "--scan-nodes=1",
+        "--readers=0",
+        "--config=scan.worker_threads=2",
+        f"--config=scan.total_query_memory_mib={memory_limit_mib}",
+        "--set=cursor_tuple_fraction=1",
+        "--set=statement_timeout=30s",
+    )
+    cluster.query(f"""CREATE TABLE loans AS SELECT id, md5(id::text) AS name
+        FROM generate_series(1, {ROW_COUNT}) id; ANALYZE loans""")
+    with cluster.connect(columnar="prefer") as connection:
+        connection.execute("BEGIN")
+        for index in range(memory_limit_mib // 2):
+            connection.execute(f"""DECLARE groups_{index} NO SCROLL CURSOR FOR
+                SELECT name, count(*) FROM loans GROUP BY name; FETCH groups_{index}""")
+            status = cluster.wait_for_report_field("scan1", "scan")
+            assert status["query_memory_bytes"] <= memory_limit_mib << 20, f"cursor {index}"
+        assert status["queries"]
