@@ -280,6 +280,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A reader's index scan took a round trip for each dead version of a row](bug-hot-row-round-trips.md)
 - [A log node on a hung disk gained memory without bound](bug-hung-log-disk-memory.md)
 - [Hung log disks ignored `writer.majority_timeout`](bug-hung-log-disks.md)
+- [A stopping writer on a hung tablespace kept its standby waiting](bug-hung-tablespace-blocks-standby.md)
 - [Hydration took memory outside the storage node's limits](bug-hydration-memory.md)
 - [An encoding error of `iceberg publish` named no column](bug-iceberg-encoding-error.md)
 - [An Iceberg snapshot omitted rows that another extension supplies](bug-iceberg-extension-rows.md)
@@ -399,7 +400,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The proxy lost track of pending requests](bug-proxy-reply-order.md)
 - [A new login got a connection that the server would have refused](bug-proxy-reused-login.md)
 - [State that reached a proxy's next client](bug-proxy-session-leaks.md)
-- [An idle asyncpg client kept its server connection](bug-proxy-unsynced-prepare.md)
+- [An idle asyncpg client keeps its server connection](bug-proxy-unsynced-prepare.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
 - [A read-only query stalled ingest while it pruned](bug-pruning-stalls-ingest.md)
 - [A read beyond the end of an index returned zeros, and a corrupt index committed](bug-read-beyond-fork-end.md)

@@ -18,7 +18,8 @@ a transaction, and removes it at its exit: `test_slow_client_gets_the_result_of_
 
 **Cost.** One sleeping thread in each backend of a proxy, and a probe every 5 s while a window is full.
 
-**Open.** A backend that is idle outside a transaction keeps its session locks for the longer time. Kernels before Linux 6.15 lack that option. Counting the peer's keepalives instead was considered and not built: a backend of the oldest supported release sends none for two hours, and neither does a peer
+**Open.** A further tester (a model) showed the lost result again, in 4 of 21 attempts, if the client reads nothing during a transaction of 40 s and the backend then exits. The client gets `08007`.
+The fix stays, because the old bug held the row locks of a lost host's transactions for minutes. A backend that is idle outside a transaction keeps its session locks for the longer time. Kernels before Linux 6.15 lack that option. Counting the peer's keepalives instead was considered and not built: a backend of the oldest supported release sends none for two hours, and neither does a peer
 with unsent data, so it would disconnect live sessions.
 
 **Test.** `test_each_side_ends_a_connection_whose_peer_does_not_answer`, `test_each_side_ends_a_connection_whose_peer_is_lost_with_a_full_window` (an expected failure on an older kernel) and `test_idle_clients_share_connections_when_the_server_is_full` in `test_proxy_connections.py`.

@@ -452,6 +452,7 @@ def test_waiting_request_that_is_pipelined_with_the_end_of_the_stream_runs(conne
     assert b"".join(kind for kind, _ in replies) == b"TDCZ"
 
 
+@pytest.mark.xfail(reason="the server has an open transaction until a Sync", strict=False)
 @pytest.mark.parametrize("name", ["", "named"])
 def test_session_moves_after_a_preparation_without_a_sync(connect, name):
     """These are the messages of asyncpg's `prepare()`."""
@@ -462,7 +463,7 @@ def test_session_moves_after_a_preparation_without_a_sync(connect, name):
         send_messages(stream, [build_parse(name, "SELECT 1"), describe, (b"H", b"")])
         with stream.makefile("rb") as input_file:
             assert [read_message(input_file)[0] for _ in range(3)] == [b"1", b"t", b"T"]
-    close_server_connection(connect)
+    connect(application_name="other client", connect_timeout=10).close()
     replies = exchange_until_closed(session, [*build_execution(name), SYNC, TERMINATE])
     assert b"".join(kind for kind, _ in replies) == b"2DCZ"
 

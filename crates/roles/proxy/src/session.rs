@@ -30,9 +30,6 @@ use crate::tracker::Tracker;
 
 /// After this time, a waiter no longer depends on the client whose export has not ended.
 const EXPORT_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// asyncpg ends `prepare()` with a Flush, which leaves an implicit transaction open. The proxy ends that
-/// after this time, so that the session can move.
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A client whose stream ends this soon after a request has not waited for the reply.
 const MAX_PIPELINED_END_DELAY: Duration = Duration::from_millis(100);
@@ -108,7 +105,6 @@ struct Attachment {
 }
 
 enum Event {
-    /// Or the result of [`Tracker::can_inject_sync`] has.
     IdlenessChanged,
     /// The client expects no further reply.
     Finished,
@@ -286,7 +282,6 @@ impl Session<'_> {
         let mut is_pinned = self.login.is_replication;
         loop {
             let (state, is_idle) = (*states.borrow_and_update(), self.tracker.is_idle());
-            let can_inject_sync = self.tracker.can_inject_sync();
             let mut waiter = match state {
                 ServerState::Replaced => {
                     return Err(build_error(
@@ -299,7 +294,7 @@ impl Session<'_> {
                     biased;
                     // This comes before the next request, so that a busy client cannot starve the others.
                     waiter = server.pool.wait_for_waiter(self.login_hash), if is_idle && !is_pinned => Some(waiter),
-                    event = poll_fn(|context| self.poll_transfer(&mut backend, (is_idle, can_inject_sync), context)) => match event? {
+                    event = poll_fn(|context| self.poll_transfer(&mut backend, is_idle, context)) => match event? {
                         Event::IdlenessChanged => {
                             is_pinned = self.login.is_replication;
                             continue;
@@ -307,11 +302,6 @@ impl Session<'_> {
                         Event::Finished => break,
                     },
                     _ = states.changed() => continue,
-                    () = async { sleep(PREPARATION_TIMEOUT).await }, if can_inject_sync => {
-                        self.tracker.record_injected_sync();
-                        write_message(&mut backend.channel.output, b'S', &[]);
-                        continue;
-                    }
                 },
             };
             // The client gets its last reply without waiting for the export.
@@ -390,7 +380,7 @@ impl Session<'_> {
     fn poll_transfer(
         &mut self,
         backend: &mut Backend,
-        previous_idleness: (bool, bool),
+        was_idle: bool,
         context: &mut Context<'_>,
     ) -> Poll<Result<Event>> {
         loop {
@@ -404,10 +394,8 @@ impl Session<'_> {
                 let message = result?;
                 record_parameter(&mut backend.parameters, &message);
                 record_parameter(&mut self.parameters, &message);
-                if !self.tracker.is_injected_reply(&message) {
-                    self.client.output.extend_from_slice(&message.0);
-                }
                 self.tracker.record_reply(&message);
+                self.client.output.extend_from_slice(&message.0);
                 if is_fatal_error(&message) {
                     return Poll::Ready(Ok(Event::Finished));
                 }
@@ -416,7 +404,7 @@ impl Session<'_> {
             if self.input != ClientInput::Open && !self.tracker.has_pending_request() {
                 return Poll::Ready(Ok(Event::Finished));
             }
-            if (self.tracker.is_idle(), self.tracker.can_inject_sync()) != previous_idleness {
+            if self.tracker.is_idle() != was_idle {
                 return Poll::Ready(Ok(Event::IdlenessChanged));
             }
             has_progress |= self.forward_requests(backend, context)?;

@@ -18,8 +18,6 @@ enum Request {
     /// A Query or a FunctionCall.
     Query,
     Sync,
-    /// A Sync of the proxy, whose reply the client does not expect.
-    InjectedSync,
     /// It has no reply. The server ignores each Sync between the start of a COPY and this.
     CopyEnd,
 }
@@ -32,8 +30,6 @@ pub(crate) struct Tracker {
     /// The server skips each message until a Sync that the client has yet to send.
     is_skipping: bool,
     is_copying: bool,
-    /// Since the session was idle, it has sent only Parse, Describe, Close and Flush, and none has failed.
-    is_only_preparing: bool,
     /// A COPY has failed, and nothing tells whether the server had read a Sync during it.
     has_ambiguous_replies: bool,
     /// Of the last unnamed Parse that the server has accepted.
@@ -49,30 +45,11 @@ impl Tracker {
         !(self.has_pending_request() || self.is_in_transaction)
     }
 
-    /// Returns whether a Sync would make the session idle, and end a transaction that has executed nothing.
-    pub(crate) fn can_inject_sync(&self) -> bool {
-        self.is_only_preparing && !self.has_pending_request()
-    }
-
-    pub(crate) fn record_injected_sync(&mut self) {
-        self.is_only_preparing = false;
-        self.requests.push_back(Request::InjectedSync);
-    }
-
-    pub(crate) fn is_injected_reply(&self, message: &Message) -> bool {
-        message.get_type() == b'Z' && self.requests.front() == Some(&Request::InjectedSync)
-    }
-
     pub(crate) fn get_unnamed_query(&self) -> &[u8] {
         &self.unnamed_query
     }
 
     pub(crate) fn record_request(&mut self, message: &Message) {
-        self.is_only_preparing = match message.get_type() {
-            b'P' | b'D' | b'C' => self.is_only_preparing || self.is_idle(),
-            b'H' => self.is_only_preparing,
-            _ => false,
-        };
         let request = match (message.get_type(), message.get_body()) {
             (b'S', _) => Request::Sync,
             _ if self.is_skipping => return,
@@ -89,7 +66,6 @@ impl Tracker {
 
     pub(crate) fn record_reply(&mut self, message: &Message) {
         let message_type = message.get_type();
-        self.is_only_preparing &= message_type != b'E';
         if matches!(message_type, b'C' | b'E') && std::mem::take(&mut self.is_copying) {
             self.finish_copy(message_type == b'C');
         }
@@ -194,25 +170,6 @@ mod tests {
             (">B >E >S >d >c >S <2 <G <E <ZI <ZI", false),
         ] {
             assert_eq!(run_script(script).is_idle(), is_idle, "{script}");
-        }
-    }
-
-    #[test]
-    fn sync_can_be_injected_only_if_nothing_has_been_executed() {
-        for (script, can_inject) in [
-            (">P >D >H <1 <t <T", true),
-            (">P >H <1 >C >H <3", true),
-            (">P >D >H <1", false),
-            (">H", false),
-            (">P >H <E", false),
-            (">P >H <E >P", false),
-            (">P >S <1 <ZI", false),
-            (">P >B >D >H <1 <2 <T", false),
-            (">B >E >H <2 <C >P >H <1", false),
-            (">Q <C <ZT >P >H <1", false),
-            (">Q >P >H <C <ZT <1", false),
-        ] {
-            assert_eq!(run_script(script).can_inject_sync(), can_inject, "{script}");
         }
     }
 
