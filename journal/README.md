@@ -342,6 +342,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`migrate check` accepted databases that then failed](bug-migrate-obstacles.md)
 - [The cluster rejected rows that `migrate check` had accepted](bug-migrate-rejected-rows.md)
 - [`migrate` ran users' code as the superuser, and changed values](bug-migrate-sessions.md)
+- [`migrate cut-over` can succeed with commits that the source lost in a failover](bug-migrate-source-failover.md)
 - [`migrate` hung, or could not be continued](bug-migrate-stuck.md)
 - [`migrate` stored the result of an error handler in a materialized view](bug-migrate-view-chain.md)
 - [`migrate` refreshed a materialized view without its owner's custom settings](bug-migrate-view-settings.md)

@@ -50,3 +50,6 @@ time of a subquery that is always refused. A stable function in a parallel worke
 Choices are told apart only by table and first sort column, and a window or an operator in PostgreSQL matches any choice in its tables. Each refused rescan costs a request.
 
 **Test.** `tests/test_scan_choice_scope.py` and `tests/test_scan_refusals.py`. Both open cases are expected failures. No test covers the refusals of an old snapshot, a dropped table or a TOAST value.
+
+**Open for partitions.** An independent tester (a model) of the fix rewrote one partition. A reference to a window view that prunes it stayed on scan nodes, and an unpruned one read pages for all partitions, so they
+disagreed about another partition. `record_row_path` marks only the refused partition; marking all unpruned partitions of its table is untried. The expected failure is `test_rewritten_partition_changes_no_choice_in_another_partition`.

@@ -65,8 +65,8 @@ def test_cursor_limit_refuses_only_results_of_several_batches(cluster):
             connection.execute(ROWS_SQL)
 
 
-@pytest.mark.parametrize("starts_at_limit", [False, True])
-def test_cursor_limit_changes_no_choice_within_a_statement(cluster, starts_at_limit):
+@pytest.mark.parametrize(("starts_at_limit", "scan_count"), [(False, 1), (True, 1), (True, 2)])
+def test_cursor_limit_changes_no_choice_within_a_statement(cluster, starts_at_limit, scan_count):
     # The first and the last row choose among the same ties. The second one waits for the lock.
     step_sql = """SELECT (SELECT md5(array_agg(id)::text)
                      FROM (SELECT id FROM loans WHERE region = steps.region
@@ -74,8 +74,8 @@ def test_cursor_limit_changes_no_choice_within_a_statement(cluster, starts_at_li
                     pg_advisory_xact_lock_shared(lock_key)
              FROM (VALUES {}) steps (region, lock_key)"""
     sql = step_sql.format("(1, 1), (0, 2), (1, 3)")
-    if starts_at_limit:
-        # A rescan always stays on the row path, so the last row needs a scan of its own.
+    if scan_count == 2:
+        # Unlike a rescan, the last row's own scan does not inherit the row path.
         sql = f"{step_sql.format('(1, 1), (0, 2)')} UNION ALL {step_sql.format('(1, 3)')}"
 
     def wait_for_idle_node():

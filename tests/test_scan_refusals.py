@@ -1,6 +1,7 @@
 """A transient refusal or failure of a scan node changes no choice among ties within a statement."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from psycopg import errors
@@ -181,3 +182,22 @@ def test_cursor_changes_no_choice_after_the_loss_of_its_scan_node(start_cluster)
         cluster.kill_nodes("scan1")
         with pytest.raises(errors.SystemError):
             analyst.execute("FETCH sums")
+
+
+@pytest.mark.xfail(strict=False, reason="only the refused partition is recorded as read on pages")
+def test_rewritten_partition_changes_no_choice_in_another_partition(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--config=storage.flush_interval=1h")
+    cluster.query("""CREATE TABLE loans (id int, day int, amount int) PARTITION BY LIST (day);
+        CREATE TABLE loans_0 PARTITION OF loans FOR VALUES IN (0);
+        CREATE TABLE loans_1 PARTITION OF loans FOR VALUES IN (1);
+        INSERT INTO loans SELECT id, id % 2, id / 2 % 50 FROM generate_series(900000, 1, -1) id;
+        ANALYZE loans;
+        CREATE VIEW ranked AS
+            SELECT day, id, row_number() OVER (PARTITION BY day ORDER BY amount) FROM loans""")
+    cluster.flush(image_all_stripes=True)
+    cluster.query("VACUUM FULL loans_1")
+    with suppress(errors.SystemError):
+        [(pruned_sum, unpruned_sum)] = cluster.query("""SELECT
+            (SELECT sum(id) FROM ranked WHERE day = 0 AND row_number <= 100),
+            (SELECT sum(id) FILTER (WHERE day = 0) FROM ranked WHERE row_number <= 100)""")
+        assert pruned_sum == unpruned_sum

@@ -162,4 +162,4 @@ def test_lost_unlogged_tables_of_a_stopped_writer_are_found(start_cluster):
     assert "No problem found" in run_verify(cluster.config_path)
     [path] = list_paths(cluster.bucket_directory, "writer/*/0")
     path.unlink()
-    assert "its unlogged tables and statistics are missing" in run_verify(cluster.config_path)
+    assert "and any unlogged tables are missing" in run_verify(cluster.config_path)

@@ -361,7 +361,7 @@ pub fn verify_saved_files(bucket: &Bucket) -> anyhow::Result<()> {
         ensure!(
             (stops.iter()).any(|stop| stop.lsn == lsn || stop.writer_id.is_some())
                 || read_stop_lsn(bucket)? != stop_lsn,
-            "{}: the writer has stopped cleanly, but its unlogged tables and statistics are missing; if it could not upload them, start that writer first",
+            "{}: the writer has stopped cleanly, but its statistics and any unlogged tables are missing; if it could not upload such tables, start that writer first",
             format_directory_name(lsn)
         );
     }

@@ -115,7 +115,7 @@ impl Migration {
         });
         ensure!(
             objects.is_empty(),
-            "the cluster has another jsonpath, xml, tsquery or seg constant than the source, because a dump uses the text form; repeat the original definition on the cluster for: {}",
+            "the cluster has another jsonpath, xml, tsquery or seg constant than the source, because a dump uses the text form; REINDEX each index that calls a changed function, after you repeat the original definition on the cluster for: {}",
             Vec::from_iter(objects.into_iter().map(|object| object.description)).join(", ")
         );
         Ok(())
