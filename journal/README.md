@@ -275,6 +275,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A current held cursor used the enum labels of `as_of`](bug-held-cursor-labels.md)
 - [A held cursor printed the object names of as_of](bug-held-cursor-object-names.md)
 - [A held whole row of pg_stats had the enum label of as_of](bug-held-statistics-row.md)
+- [A repeated refusal lost its reason](bug-hidden-refusal-reason.md)
 - [The history checker's columnar reads took the row path](bug-history-checker-read-pages.md)
 - [Faults in snapshots, backups and old reads](bug-history-copies.md)
 - [A reader's index scan took a round trip for each dead version of a row](bug-hot-row-round-trips.md)

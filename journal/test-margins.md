@@ -23,3 +23,8 @@ No limit was raised.
 
 Two later failures came from valid interleavings. The main job's checker pauses for 2 s between checks, so it noticed the killed writer more than a
 second after the failover; it [now polls](eased-tests.md#two-limits-that-were-restored) its connection. A barrier of 100 image requests blocked two loads of 32 and 64 stripes.
+
+## The store's proxy at ten times the machine's capacity
+
+`test_first_scan_of_many_partitions_loads_them_together` failed once, at a load average of 320 on 32 cores: no image arrived for 30 s. The test's Python proxy logged 617 responses to clients that had
+timed out, about three for each of the 200 images. So the node had requested them together, and the proxy or the store answered later than each retry's timeout. That is inferred from the log, and the test is unchanged.

@@ -27,6 +27,7 @@ OPEN_CURSOR_SQL = f"BEGIN; DECLARE rows NO SCROLL CURSOR FOR {CURSOR_SQL}; FETCH
 FIRST_NAMES_SQL = f"""(SELECT id FROM loans JOIN {LABELS_SQL.format(2_000)}
     ON key = due_day + 1 AND label <> name ORDER BY name LIMIT 5) first_names"""
 EARLIEST_SQL = "(SELECT id FROM loans ORDER BY due_day LIMIT 1)"
+EARLIEST_ID_SQL = "SELECT id FROM loans ORDER BY id % 2 LIMIT 1"
 
 
 def start_small_memory_cluster(start_cluster):
@@ -120,6 +121,17 @@ def test_rewritten_table_in_a_join_leaves_the_choice_in_another_table_on_scan_no
         for first_sql, last_sql in [(sum_sql, join_sql), (join_sql, sum_sql)]:
             row = analyst.execute(f"SELECT ({first_sql}), ({last_sql})").fetchone()
             assert row == (expected_sum, expected_sum)
+
+
+def test_error_of_require_names_the_cause_of_a_transient_refusal(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--config=storage.flush_interval=1h")
+    cluster.query("CREATE TABLE loans AS SELECT generate_series(1, 10000) AS id; ANALYZE")
+    cluster.flush(image_all_stripes=True)
+    cluster.query("VACUUM FULL loans")
+    with cluster.connect(columnar="require") as analyst:
+        for sql in ["SELECT id FROM loans", "SELECT array_agg(id) FROM loans", EARLIEST_ID_SQL]:
+            with pytest.raises(errors.FeatureNotSupported, match=r"\(relation \d+/"):
+                analyst.execute(sql)
 
 
 def test_rewritten_table_fails_no_choice_in_other_partitions_or_tables(start_cluster):

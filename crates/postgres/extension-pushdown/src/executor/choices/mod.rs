@@ -34,6 +34,8 @@ pub struct ChoiceLog {
     tables: BTreeMap<u32, TableEntry>,
     /// Whether a transient failure was an overload or an outage, which applies to all tables.
     has_node_failure: bool,
+    /// That of this process's last transient refusal, for the messages of the scans that repeat it.
+    pub refusal_reason: Option<String>,
 }
 
 /// The cause of a move to the row path.

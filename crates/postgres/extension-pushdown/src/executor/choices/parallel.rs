@@ -36,6 +36,7 @@ struct StoredLog {
 impl StoredLog {
     fn load_log(&self) -> ChoiceLog {
         ChoiceLog {
+            refusal_reason: None,
             tables: self.tables[..self.table_count].iter().copied().collect(),
             has_node_failure: self.has_node_failure,
         }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use lakeshared_extension_pages::to_relation_id;
-use lakeshared_plan::{ScanError, is_relation_named};
+use lakeshared_plan::{ScanError, is_relation_named, is_transient_refusal};
 use lakeshared_types::{Lsn, RelationId};
 use pgrx::pg_sys::{self, Oid, PlanState, SubPlanState};
 
@@ -90,12 +90,22 @@ impl ColumnarScan {
             }
         };
         self.mark_replaced_tables(&failure);
-        let reason = "an earlier scan of the statement chose among rows on pages".to_owned();
+        let mut reason = "an earlier scan of the statement chose among rows on pages".to_owned();
+        if let Some(Some(cause)) = self.update_choice_log(|log, _| log.refusal_reason.clone()) {
+            reason += &format!(", after this refusal: {cause}");
+        }
         match failure {
             Failure::Tables(_) if !self.has_hidden_rows() => self.use_row_path(reason),
             _ => self.phase = Phase::RowPath { reason },
         }
         Ok(true)
+    }
+
+    /// `reason` must not depend on a hidden row.
+    pub(super) fn record_refusal_reason(&self, reason: &str) {
+        if is_transient_refusal(reason) {
+            self.update_choice_log(|log, _| log.refusal_reason = Some(reason.to_owned()));
+        }
     }
 
     /// A transient refusal applies to the table that `reason` names, or else to all of the scan.

@@ -157,7 +157,10 @@ impl ColumnarScan {
                 let reason = format!("a scan node raised an error: {message}");
                 self.phase = Phase::RowPath { reason };
             }
-            ScanError::Refused(reason) => self.use_row_path(reason),
+            ScanError::Refused(reason) => {
+                self.record_refusal_reason(&reason);
+                self.use_row_path(reason);
+            }
             // The load of analysts must not fail the application's writes.
             ScanError::Overloaded(reason)
                 if (self.fragment.is_modification_input || self.is_in_modification())
