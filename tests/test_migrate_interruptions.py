@@ -1,5 +1,6 @@
 """An interrupted `migrate` command can be repeated."""
 
+import json
 import shutil
 import signal
 from contextlib import ExitStack, suppress
@@ -163,12 +164,14 @@ def synchronize_replication_slot(migration, standby_dsn):
     wait_until(try_slot_synchronization, "the standby has the slot")
 
 
-@pytest.mark.xfail(reason="the source's timeline is not checked", strict=False)
-def test_cut_over_without_comparison_detects_commits_that_a_source_failover_lost(cluster):
+@pytest.mark.parametrize("has_lost_commit", [True, False])
+def test_cut_over_without_comparison_detects_commits_that_a_source_failover_lost(
+    cluster, has_lost_commit
+):
     with ExitStack() as standby_stack:
         with run_stock_server() as primary_dsn:
             schema = "CREATE TABLE payments (id serial PRIMARY KEY)"
-            migration = Migration(cluster, primary_dsn, "source_failover", schema)
+            migration = Migration(cluster, primary_dsn, f"failover_{has_lost_commit}", schema)
             standby_dsn = standby_stack.enter_context(
                 run_stock_server("hot_standby_feedback=on", primary_dsn=primary_dsn)
             )
@@ -186,14 +189,44 @@ def test_cut_over_without_comparison_detects_commits_that_a_source_failover_lost
                 lambda: not run_sql(standby_dsn, "TABLE pg_stat_wal_receiver"),
                 "the standby receives no WAL",
             )
-            run_sql(migration.source, PAYMENT)
-            wait_until(
-                lambda: run_sql(migration.target, "TABLE payments"), "the cluster has the payment"
-            )
+            if has_lost_commit:
+                run_sql(migration.source, PAYMENT)
+                wait_until(
+                    lambda: run_sql(migration.target, "TABLE payments"), "the cluster has the row"
+                )
         assert run_sql(standby_dsn, "SELECT pg_promote()") == [(True,)]
         # The new timeline passes the LSN that the cluster has applied.
         run_sql(standby_dsn, "CREATE TABLE wal_padding AS SELECT generate_series(1, 10000)")
-        with migration.spawn_command("cut-over", "--comparison-jobs=0") as process:
-            process.communicate(timeout=60)
-        if process.returncode == 0:
+        if has_lost_commit:
+            with pytest.raises(RuntimeError, match=r"table public\.payments differ"):
+                migration.run_command("cut-over", "--comparison-jobs=0")
+            assert not migration.is_source_read_only()
+            migration.run_command("cancel")
+        else:
+            run_sql(migration.source, PAYMENT)
+            migration.run_command("cut-over", "--comparison-jobs=0")
             migration.check_equal_rows("TABLE payments")
+
+
+@pytest.mark.parametrize("start_time", ["unchanged", "earlier", "absent"])
+def test_comparison_is_skipped_only_for_the_postmaster_of_the_start(cluster, stock_dsn, start_time):
+    """A restored data directory has another start time, and an earlier release records none."""
+    migration = Migration(cluster, stock_dsn, f"{start_time}_start_time", SCHEMA)
+    migration.run_command("start")
+    [(name, record)] = run_sql(
+        migration.target,
+        """SELECT subname, obj_description(item.oid, 'pg_subscription')::json
+        FROM pg_subscription item JOIN pg_database ON pg_database.oid = subdbid
+        WHERE datname = current_database()""",
+    )
+    if start_time != "unchanged":
+        del record["source_start_time"]
+    if start_time == "earlier":
+        record["source_start_time"] = "1.0"
+    run_sql(migration.target, f"COMMENT ON SUBSCRIPTION {name} IS '{json.dumps(record)}'")
+    run_sql(migration.target, "INSERT INTO payments VALUES (100)")
+    if start_time != "unchanged":
+        with pytest.raises(RuntimeError, match=r"table public\.payments differ"):
+            migration.run_command("cut-over", "--comparison-jobs=0")
+        run_sql(migration.target, "DELETE FROM payments WHERE id = 100")
+    migration.run_command("cut-over", "--comparison-jobs=0")

@@ -21,8 +21,11 @@ const LOCK_TIMEOUT_OPTION: &str = "--lock_timeout=60s";
 
 const SELECT_START_TIME: &str = "SELECT extract(epoch FROM backend_start)::text FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
 
+pub const DEFAULT_COMPARISON_JOB_COUNT: u8 = 8;
+
 pub struct CutOverOptions<'a> {
     /// The number of tables that are compared at once. 0 compares a replicated table only if it is new or rewritten, or can have values with an inexact text form.
+    /// It means the default if the source can have lost commits that the cluster has applied.
     pub comparison_job_count: usize,
     pub ignores_schema_changes: bool,
     /// It receives the large objects.
@@ -188,7 +191,13 @@ impl<'a> CutOver<'a> {
             _ => self.stop_writes(&subscription.record)?,
         };
         let (attempt, migration) = (&self.attempt, &self.attempt.migration);
-        let job_count = self.options.comparison_job_count;
+        let mut job_count = self.options.comparison_job_count;
+        if job_count == 0 && migration.can_history_differ(&subscription)? {
+            (self.report_step)(
+                "The source can have restarted or failed over since the start, so all tables are compared despite --comparison-jobs 0",
+            );
+            job_count = DEFAULT_COMPARISON_JOB_COUNT.into();
+        }
         let tables = migration.list_compared_tables(job_count > 0)?;
         (self.report_step)(
             "Copying sequences, unlogged tables and large objects, and refreshing materialized views",

@@ -27,7 +27,7 @@ mod write_barrier;
 use lakeshared_config::ClusterConfig;
 
 use crate::attempt::Attempt;
-pub use crate::cut_over::CutOverOptions;
+pub use crate::cut_over::{CutOverOptions, DEFAULT_COMPARISON_JOB_COUNT};
 use crate::freeze::SourceLock;
 use crate::server::{Server, quote_literal};
 pub use crate::status::{Phase, Status};

@@ -129,6 +129,7 @@ impl Migration {
                     .collect(),
             ),
             source_system_id: Some(self.source_system_id),
+            source_start_time: Some(self.read_source_start_time()?),
             schema_hash: hash_schema(&schema),
             properties_hash: Some(properties_hash),
             has_copied_read_only: read_only == Some(true),

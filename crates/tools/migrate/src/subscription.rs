@@ -38,6 +38,8 @@ pub(crate) struct Completion {
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct Record {
     pub(crate) source_system_id: Option<i64>,
+    /// That of the source's postmaster, before the slot was created.
+    pub(crate) source_start_time: Option<String>,
     pub(crate) schema_hash: String,
     pub(crate) properties_hash: Option<String>,
     /// The `relfilenode` of each logged table of the source, by its OID. A table has another one after
@@ -66,6 +68,8 @@ pub(crate) struct Subscription {
     pub(crate) is_enabled: bool,
     /// A restored copy of a cluster has subscriptions without a slot.
     pub(crate) has_slot_name: bool,
+    /// With it, the source's standbys can have a copy of the slot.
+    has_failover: bool,
     pub(crate) error_count: u64,
     comment: String,
     #[serde(skip)]
@@ -103,7 +107,7 @@ impl Migration {
             return Ok(None);
         }
         let mut rows: Vec<Subscription> = self.target.query_rows(&format!(
-            "SELECT oid::int8, subdbid::int8 AS database_oid, subname AS name, subenabled AS is_enabled,
+            "SELECT oid::int8, subdbid::int8 AS database_oid, subname AS name, subenabled AS is_enabled, subfailover AS has_failover,
                 subslotname IS NOT NULL AS has_slot_name, coalesce(obj_description(oid, 'pg_subscription'), '') AS comment,
                 (SELECT apply_error_count + sync_error_count FROM pg_stat_get_subscription_stats(oid)) AS error_count
             FROM pg_subscription WHERE {}",
@@ -135,6 +139,18 @@ impl Migration {
             self.database_name
         );
         Ok(())
+    }
+
+    pub(crate) fn read_source_start_time(&self) -> anyhow::Result<String> {
+        (self.source).query_value("extract(epoch FROM pg_postmaster_start_time())::text")
+    }
+
+    /// Whether the cluster can have applied commits that the source lacks. A promoted standby and a
+    /// restored data directory both have a new postmaster, but only the former has a new timeline.
+    /// With a failover slot, the subscription can also have followed another primary for a time.
+    pub(crate) fn can_history_differ(&self, subscription: &Subscription) -> anyhow::Result<bool> {
+        Ok(subscription.has_failover
+            || subscription.record.source_start_time != Some(self.read_source_start_time()?))
     }
 
     /// Returns an expression for the slot of the worker that copies the table with the OID `table_oid`.

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use indicatif::HumanBytes;
-use lakeshared_migrate::{CutOverOptions, Migration, Phase, Status};
+use lakeshared_migrate::{CutOverOptions, DEFAULT_COMPARISON_JOB_COUNT, Migration, Phase, Status};
 
 use super::WorkDirectory;
 use crate::admin::ConfigFile;
@@ -55,8 +55,8 @@ pub enum MigrateCommand {
     CutOver {
         #[command(flatten)]
         servers: Servers,
-        /// How many tables are compared at once. 0 skips most replicated tables.
-        #[arg(long, value_name = "COUNT", default_value_t = 8)]
+        /// How many tables are compared at once. 0 skips most replicated tables, unless the source can have restarted or failed over.
+        #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_COMPARISON_JOB_COUNT)]
         comparison_jobs: u8,
         /// Proceed although the source's schema has changed since the start.
         #[arg(long)]
