@@ -1,0 +1,29 @@
+# `CLUSTER` reported a corrupt TOAST value of a deleted row
+
+**Found by.** CI, once, in `test_both_paths_equal_the_model_through_restarts`.
+
+**Symptom.** `CLUSTER` failed with `XX001`, "unexpected chunk number 4 (expected 0)". `VACUUM FULL`, `CREATE INDEX`, `REINDEX` and BRIN summarization failed in the same way,
+or with "missing chunk number 0". No visible row was damaged.
+
+**Cause.** PostgreSQL's own bug (its reports 18351 and 19519). These commands read every row that their horizon calls recently dead, but its chunks can be gone:
+
+| Sequence | Error |
+|---|---|
+| `VACUUM` of the TOAST table ignores a transaction of another database. A later snapshot includes it, so the horizon moves backwards | Missing chunk 0 |
+| A subtransaction updates a row and its parent deletes it. The chunks get the parent's older XID, and the horizon lies between the two | Unexpected chunk 4 |
+| The oldest snapshot ends during the command, which then prunes the TOAST page that it reads | Unexpected chunk 4 |
+
+The workload's values have seven chunks, and a read prunes only a full page, which holds the first four. Stock PostgreSQL 17.10 gives the same errors for the first two sequences.
+CI kept no data, so which sequence occurred there is unknown. Readers and scan nodes read a value at an LSN at which its row is visible, and are not affected.
+
+**Fix.** Patch 0032 fetches such a value once, and tolerates missing chunks only if the row's deletion has committed. Pruning cannot be told from corruption, so an older snapshot still gets the error:
+
+- A rewrite copies the row with its TOAST pointer. `CLUSTER` does not sort recently dead rows that have such pointers.
+- An index build omits the row if the index reads that value, and sets `indcheckxmin`.
+- BRIN leaves the range unsummarized.
+
+**Rejected.** A different horizon fixes only the first sequence. Dropping the row would turn corruption into a wrong answer.
+
+**Cost.** An index that omits a row is not used by queries until all transactions that are older than its build have ended. A `CLUSTER` that scans this index drops that row.
+
+**Test.** `tests/test_removed_toast_values.py`.
