@@ -23,3 +23,4 @@ The fix stays, because the old bug held the row locks of a lost host's transacti
 with unsent data, so it would disconnect live sessions.
 
 **Test.** `test_each_side_ends_a_connection_whose_peer_does_not_answer`, `test_each_side_ends_a_connection_whose_peer_is_lost_with_a_full_window` (an expected failure on an older kernel) and `test_idle_clients_share_connections_when_the_server_is_full` in `test_proxy_connections.py`.
+Its expected failures `test_slow_client_gets_its_result_after_a_long_transaction` and `test_idle_backend_ends_if_its_proxy_is_lost_with_a_full_window` show the open cases.

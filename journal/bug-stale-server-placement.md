@@ -16,4 +16,4 @@
 
 **Cost and limit.** Such a partition prolongs the change, up to `--drain-timeout` or the next repair. After that the server is stranded as before, and so is a server of d61702b, which reports no generation.
 
-**Test.** `tests/test_stale_placement.py`.
+**Test.** `tests/test_stale_placement.py`, whose expected failure shows that limit.

@@ -190,3 +190,47 @@ def test_member_of_many_roles_logs_in(writer, connect):
         names = (f"tenant_{index}" for index in range(start, start + 1000))
         writer.execute(";".join(f"CREATE ROLE {name} ROLE authenticator" for name in names))
     connect(user="authenticator", password="secret").execute("SET ROLE tenant_79999")
+
+
+def send_large_queries(connect, suffix=""):
+    """Returns unread sessions by row count and PID. Some results end in a backend's send buffer."""
+    sessions = {}
+    for row_count in range(100, 1700, 100):
+        session = connect()
+        sessions[row_count, get_pid(session)] = session
+        query = f"SELECT repeat('x', 10000) FROM generate_series(1, {row_count}); {suffix}"
+        session.pgconn.send_query(query.encode())
+    return sessions
+
+
+@pytest.mark.xfail(reason="the kernel resets a closed socket after 10 probes", strict=False)
+def test_slow_client_gets_its_result_after_a_long_transaction(writer, connect):
+    sessions = send_large_queries(connect, "SELECT pg_sleep(35); SET idle_session_timeout = 1")
+    pids = [pid for _, pid in sessions]
+    query = """SELECT FROM pg_stat_activity
+        WHERE pid = ANY (%s) AND wait_event IS DISTINCT FROM 'ClientWrite'"""
+    wait_until(lambda: not writer.execute(query, [pids]).rowcount, "each backend exits or blocks")
+    # The reset replaces the next probe, which is due within 5 s.
+    time.sleep(7)
+    query = "SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = ANY (%s)"
+    blocked_pids = {pid for pid, _ in writer.execute(query, [pids])}
+    for (row_count, pid), session in sessions.items():
+        assert pid in blocked_pids or session.pgconn.get_result().ntuples == row_count
+
+
+@pytest.mark.xfail(reason="probes back off to 2 minutes outside a transaction", strict=False)
+def test_idle_backend_ends_if_its_proxy_is_lost_with_a_full_window(writer, connect):
+    """The second probe after the sixth takes another 38 s."""
+    pids = [pid for _, pid in send_large_queries(connect)]
+    query = "SELECT pid, client_port FROM pg_stat_activity WHERE pid = ANY (%s) AND state = 'idle'"
+
+    def find_idle_sender():
+        senders = writer.execute(query, [pids]).fetchall()
+        return next((sender for sender in senders if read_backoff_count(*sender) >= 6), None)
+
+    try:
+        pid, port = wait_until(find_idle_sender, "an idle backend has sent six probes", 20)
+        drop_incoming_packets(pid, port)
+        wait_until(lambda: not writer.execute(query, [[pid]]).rowcount, "the backend ends", 30)
+    finally:
+        writer.execute("SELECT pg_terminate_backend(pid) FROM unnest(%s::int[]) pid", [pids])

@@ -2,14 +2,21 @@
 
 import subprocess
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
+import psycopg
 import pytest
 
 from harness.cluster import get_program, wait_until
 from harness.store_proxy import record_store_requests
 
 ROW_COUNT = 200_000
+PAGE_READ_OPTIONS = [
+    "--scan-nodes=1",
+    "--config=shard_map.shard_count=2",
+    "--set=shared_buffers=2MB",
+    "--set=lakeshared.columnar=off",
+]
 
 
 @contextmanager
@@ -42,13 +49,7 @@ def start_waiting_command(cluster, arguments, server_name):
     "arguments", [["set-shard-count", "4"], ["remove-nodes", "storage1", "storage2"]]
 )
 def test_previous_followers_serve_a_writer_with_the_earlier_placement(start_cluster, arguments):
-    cluster = start_cluster(
-        "--storage-nodes=4",
-        "--scan-nodes=1",
-        "--config=shard_map.shard_count=2",
-        "--set=shared_buffers=2MB",
-        "--set=lakeshared.columnar=off",
-    )
+    cluster = start_cluster("--storage-nodes=4", *PAGE_READ_OPTIONS)
     with route_through_store_proxy(cluster, "writer1") as is_cut_off:
         cluster.query(f"CREATE TABLE loans AS SELECT generate_series(1, {ROW_COUNT}) AS id")
         is_cut_off.set()
@@ -59,6 +60,23 @@ def test_previous_followers_serve_a_writer_with_the_earlier_placement(start_clus
             output = process.stderr.read()
             assert process.wait() == 0, output
         assert cluster.query("SELECT count(*) FROM loans") == [(ROW_COUNT,)]
+
+
+@pytest.mark.xfail(reason="servers read the placement only from the object store", strict=False)
+def test_writer_with_the_earlier_placement_reads_pages_after_the_drain_timeout(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", *PAGE_READ_OPTIONS)
+    with route_through_store_proxy(cluster, "writer1") as is_cut_off, cluster.connect() as session:
+        session.execute(f"CREATE TABLE loans AS SELECT generate_series(1, {ROW_COUNT})")
+        session.execute("SET statement_timeout = '10s'")
+        is_cut_off.set()
+        cluster.run_admin_command("set-shard-count", "4", "--drain-timeout=1s")
+        row_counts = []
+        # The storage nodes release the previous shards during these scans.
+        with suppress(psycopg.OperationalError):
+            for _ in range(5):
+                row_counts += session.execute("SELECT count(*) FROM loans").fetchone()
+                session.execute("SELECT pg_sleep(1)")
+    assert row_counts == 5 * [ROW_COUNT]
 
 
 def test_reader_with_the_earlier_placement_delays_no_repair(start_cluster):
