@@ -349,7 +349,12 @@ def run_temporary_cluster(*options: object) -> Iterator[Cluster]:
             cluster.start("--base-port", base_port, *options)
             yield cluster
         finally:
-            cluster.stop()
+            try:
+                cluster.stop()
+            except RuntimeError as error:
+                # All nodes have stopped, and the faults of a test can prevent the writer's upload.
+                if "has stopped: the unlogged relations" not in str(error):
+                    raise
             if os.environ.get("LAKESHARED_KEEP_DATA"):
                 print(f"kept {cluster.directory}")
             else:

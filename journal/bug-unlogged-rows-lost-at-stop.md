@@ -42,17 +42,26 @@ A second pass closed five more cases. An independent tester (a model) of fault h
 | All log nodes restarted during the upload | They renew no lease that they have not granted, and the node reported `Ready` only after a failure | It reports `Ready` whenever its lease is not renewed. Doing so throughout would delay each long switchover by 5 s |
 | SIGTERM during the upload of a restarted node | It exited although a standby waited | It keeps running, as at its first stop |
 
-**Not fixed.**
+A third pass closed the case of a node that has exited with a pending upload while another writer starts. That writer could not tell the stop from a crash, and the node's exit status was 0.
+A stop without a standby now logs a stored file with its node's name and writer ID, after its checkpoint. A writer that finds it at the end of the log, without saved files, releases its lease and
+names the node. Earlier releases ignore the file. A node that exits with unsaved relations returns 1. `local stop` and `local down` fail unless other writers will wait.
 
-- The node is down with a pending upload, and another writer starts. That writer cannot tell a stopped node from one that was lost during its upload. If it waits, the loss of a
-  machine needs an operator; if it does not, the rows are lost. No record helps, because both cases have the same history up to the node's silence.
-  The stop could instead log that it leaves its files behind, and later writers could refuse to start without them. That stops all tables until an operator acts, and still gives no rows to
-  a writer that cannot reach that disk. Sending the files through the log would, but its disks are what fills while the object store is down. Neither was built.
+| Rejected by reading | Reason |
+|---|---|
+| Log the name at every stop | A writer that crashes during a switchover would keep its standby from starting |
+| Wait only while the node is a member | An absent writer's entry is deleted after 10 minutes, which would lose the rows again |
+| Send the files through the log | Its disks are what fills while the object store is down |
+
+**Not fixed.** Two cases remain in which another writer starts with empty relations while the node is down. The stop reports both.
+
+- The stop reaches neither the log nor the object store. No fix is possible: nothing outside the node differs from a history in which its machine was lost at the signal, and a writer must start after that.
+- A standby runs during the checkpoint, the upload then fails, and the standby stops too. The log is that of a writer that crashed during a switchover. Only a record after the failed upload could tell them
+  apart, but PostgreSQL has exited by then, and a later record would outdate the files, which are named by the end of the log. The node exits only once no standby runs.
 
 **Cost.** A stop reads the unlogged relations twice. During an outage of the object store, SIGTERM does not end a writer that has unlogged relations and a standby.
 If only that node cannot upload after its shutdown, no writer serves until it can, or is killed. A resignation for lack of storage takes as long as a switchover.
 A stop without a log majority lasts half of its timeout, and loses the statistics. A writer's first campaign waits for one exchange of statuses, and a start after a crash lists `writer/` once.
 A stopping writer that reaches only a minority of log nodes keeps its standby waiting until it has uploaded. Files whose multixacts the log lacked stay in the bucket until a later start.
-None of these was measured.
+If a writer that stops without a standby is lost before its upload ends, no other writer starts until an operator acts. None of these was measured.
 
-**Test.** `tests/test_interrupted_stops.py`, whose expected failure shows the open case, and `only_a_writer_that_lacks_storage_resigns_by_a_clean_stop` in the lease's simulation.
+**Test.** `tests/test_interrupted_stops.py`, whose expected failure shows the first open case, and `only_a_writer_that_lacks_storage_resigns_by_a_clean_stop` in the lease's simulation.

@@ -1,10 +1,12 @@
 """Unlogged tables survive resignations, and stops during outages or with other nodes."""
 
 import os
+import re
 import signal
+import subprocess
 import threading
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
@@ -523,9 +525,97 @@ def test_standby_takes_over_if_a_read_blocks_the_upload_of_a_restarted_writer(st
     cluster.kill_nodes("writer1")
 
 
-@pytest.mark.xfail(reason="a stopped node cannot be told from a lost one", raises=AssertionError)
-def test_writer_that_starts_without_the_stopped_one_keeps_unlogged_rows(start_cluster):
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+@pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="the kernel lacks FUSE")
+def test_standby_takes_over_if_a_tablespace_hangs_before_the_stop(start_cluster, tmp_path):
+    cluster = start_with_standby(start_cluster, "--config=writer.shutdown_timeout=5s")
+    log_offsets = {name: len(cluster.read_log(name)) for name in ["writer1", "writer2"]}
+    cluster.start_node("writer2")
+    wait_for_standby(cluster, "writer2")
+    # Each access blocks until `cat` exits, because it answers no FUSE request.
+    script = """exec 3<>/dev/fuse && mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 \
+        hung "$0" && echo mounted && exec cat"""
+    command = ["unshare", "--mount", "sh", "-c", script, tmp_path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"mounted\n"
+        writer = cluster.get_node("writer1")
+        link_path = writer.data_directory / "pgdata" / "pg_tblspc" / "99999"
+        link_path.symlink_to(f"/proc/{process.pid}/root{tmp_path}")
+        os.kill(writer.pid, signal.SIGTERM)
+        wait_for_message(cluster, "writer2", "elected", log_offsets["writer2"])
+        assert query_when_available(cluster, COUNT_SESSIONS) == [(0,)]
+    wait_for_message(cluster, "writer1", "relations are not saved", log_offsets["writer1"])
+
+
+def start_standby_without_the_stopped_writer(start_cluster):
     cluster = stop_both_writers_during_store_outage(start_cluster)
+    assert "no other writer starts until" in cluster.read_log("writer1")
     cluster.set_store_faults()
     cluster.start_node("writer2")
+    wait_for_message(cluster, "writer2", "waiting for writer1")
+    return cluster
+
+
+def test_writer_that_starts_without_the_stopped_one_keeps_unlogged_rows(start_cluster):
+    cluster = start_standby_without_the_stopped_writer(start_cluster)
+    cluster.start_node("writer1")
     assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
+    # The stored owner does not delay the failover after a later crash.
+    cluster.query("INSERT INTO sessions VALUES (0)")
+    cluster.kill_nodes("writer1", "writer2")
+    cluster.start_node("writer2")
+    assert query_when_available(cluster, COUNT_SESSIONS) == [(0,)]
+
+
+@pytest.mark.parametrize("is_node_replaced", [False, True])
+def test_operator_can_give_up_the_rows_of_a_stopped_writer(start_cluster, is_node_replaced):
+    cluster = start_standby_without_the_stopped_writer(start_cluster)
+    if is_node_replaced:
+        cluster.kill_nodes("writer1", empty_disks=True)
+        cluster.start_node("writer1")
+    else:
+        pattern = r"create the empty object (\S+) "
+        match = wait_until(lambda: re.search(pattern, cluster.read_log("writer2")), "it is named")
+        path = cluster.bucket_directory / match[1]
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+    assert query_when_available(cluster, COUNT_SESSIONS) == [(0,)]
+
+
+def test_node_exits_with_a_failure_unless_it_has_uploaded_unlogged_rows(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=15s")
+    cluster.kill_nodes("writer1")
+    with cluster.run_node_process("writer1", cluster.config_path) as writer:
+        query_when_available(cluster, CREATE_SESSIONS)
+        cluster.set_store_faults(block_uploads=True)
+        writer.terminate()
+        assert writer.wait(timeout=120) == 1
+    cluster.set_store_faults()
+
+
+def test_local_stop_fails_if_no_other_writer_would_wait_for_the_upload(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=10s")
+    cluster.query(CREATE_SESSIONS)
+    cluster.kill_nodes(*LOG_NAMES)
+    cluster.set_store_faults(block_uploads=True)
+    with pytest.raises(RuntimeError, match="writer1 has stopped: the unlogged relations"):
+        cluster.run_local_command("stop", "writer1")
+    cluster.set_store_faults()
+
+
+@pytest.mark.xfail(reason="a stop that reaches no other node equals a crash", strict=False)
+def test_stop_without_the_log_and_the_store_keeps_other_writers_waiting(start_cluster):
+    cluster = start_with_standby(start_cluster, "--config=writer.shutdown_timeout=10s")
+    cluster.kill_nodes(*LOG_NAMES)
+    cluster.set_store_faults(block_uploads=True)
+    with suppress(RuntimeError):
+        cluster.run_local_command("stop", "writer1")
+    cluster.set_store_faults()
+    log_offset = len(cluster.read_log("writer2"))
+    for name in [*LOG_NAMES, "writer2"]:
+        cluster.start_node(name)
+    pattern = "waiting for writer1|ready to accept connections"
+    match = wait_until(
+        lambda: re.search(pattern, cluster.read_log("writer2")[log_offset:]), "writer2 is elected"
+    )
+    assert match[0] == "waiting for writer1"

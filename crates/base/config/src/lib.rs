@@ -29,4 +29,4 @@ pub use store::{
     BRANCH_NAME_PREFIX, DirectoryCell, ObjectStoreConfig, TestStoreSettings, is_branch_prefix,
 };
 pub use topology::Topology;
-pub use writer::{UnconfirmedMultixacts, UnconfirmedStop, WriterSettings};
+pub use writer::{UnconfirmedMultixacts, UnconfirmedStop, UploadOwner, WriterSettings};

@@ -90,6 +90,21 @@ impl UnconfirmedMultixacts {
     pub const FILE_NAME: &str = "lakeshared_unconfirmed_multixacts";
 }
 
+/// The node that has the unlogged relations while the log ends with WAL of `writer_id`, as JSON.
+#[derive(Serialize, Deserialize)]
+pub struct UploadOwner {
+    pub writer_id: u64,
+    pub node_name: String,
+}
+
+impl UploadOwner {
+    /// If the launcher writes this file, a clean shutdown logs its contents as `STORED_PATH`.
+    pub const REQUEST_FILE_NAME: &str = "lakeshared_upload_owner_request";
+    /// The name of that file once a log majority holds the record.
+    pub const LOGGED_FILE_NAME: &str = "lakeshared_upload_owner_logged";
+    pub const STORED_PATH: &str = "lakeshared_upload_owner";
+}
+
 impl Default for WriterSettings {
     fn default() -> WriterSettings {
         WriterSettings {

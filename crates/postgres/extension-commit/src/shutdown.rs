@@ -4,7 +4,8 @@ use std::ffi::c_int;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use lakeshared_config::WriterSettings;
+use lakeshared_config::{UploadOwner, WriterSettings};
+use lakeshared_extension_pages::stored_files::{flush_through, store_file};
 use lakeshared_types::Lsn;
 use nix::sys::signal::{SigHandler, Signal, signal};
 use pgrx::prelude::*;
@@ -50,9 +51,20 @@ pub(crate) extern "C-unwind" fn write_last_checkpoint() {
     let flags =
         pg_sys::CHECKPOINT_IMMEDIATE | pg_sys::CHECKPOINT_FORCE | pg_sys::CHECKPOINT_FLUSH_ALL;
     // SAFETY: this is the checkpointer, and recovery has ended, since the streamer runs.
-    let end_lsn = unsafe {
+    unsafe {
         pg_sys::CheckPointReplicationSlots(true);
         pg_sys::CreateCheckPoint(flags as c_int);
+    }
+    if let Ok(owner) = std::fs::read(UploadOwner::REQUEST_FILE_NAME) {
+        flush_through(store_file(UploadOwner::STORED_PATH, &owner));
+        // The new name only selects the launcher's message.
+        let _ = std::fs::rename(
+            UploadOwner::REQUEST_FILE_NAME,
+            UploadOwner::LOGGED_FILE_NAME,
+        );
+    }
+    // SAFETY: see above.
+    let end_lsn = unsafe {
         let end_lsn = pg_sys::GetXLogInsertEndRecPtr();
         pg_sys::XLogFlush(end_lsn);
         Lsn(end_lsn)

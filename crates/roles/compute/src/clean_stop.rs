@@ -1,6 +1,7 @@
 //! The steps around a writer's clean shutdown that keep its unlogged relations and statistics.
 
 use std::path::Path;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -17,6 +18,7 @@ use crate::saved_files::{
     upload_saved_files,
 };
 use crate::stop_record::StopRecord;
+use crate::stop_result::mark_files_saved;
 
 /// Replaces `writer.shutdown_timeout` if a failure would lose only statistics.
 const STATISTICS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,6 +29,13 @@ const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The listing can fail if the server removes a file meanwhile.
 pub(crate) fn can_have_unlogged_relations(data_directory: &Path) -> bool {
     monitor_disk_access(|| has_unlogged_relations(data_directory)).unwrap_or(true)
+}
+
+/// Like [`can_have_unlogged_relations`], but returns `None` if a disk blocks the listing for `timeout`.
+pub(crate) fn check_unlogged_relations(data_directory: &Path, timeout: Duration) -> Option<bool> {
+    let ((sender, receiver), path) = (mpsc::channel(), data_directory.to_owned());
+    std::thread::spawn(move || sender.send(can_have_unlogged_relations(&path)));
+    receiver.recv_timeout(timeout).ok()
 }
 
 /// Returns how long a clean stop of the server in `data_directory` may take.
@@ -70,11 +79,12 @@ pub(crate) fn save_local_files(
         !leadership.has_successor(&bucket)?,
         "another writer started before the upload ended"
     );
+    mark_files_saved(data_directory);
     tracing::info!(%lsn, "saved unlogged relations and statistics");
     Ok(())
 }
 
-fn read_shutdown_lsn(data_directory: &Path) -> Option<Lsn> {
+pub(crate) fn read_shutdown_lsn(data_directory: &Path) -> Option<Lsn> {
     let contents = std::fs::read(data_directory.join(WriterSettings::SHUTDOWN_LSN_FILE)).ok()?;
     Some(Lsn(u64::from_le_bytes(contents.try_into().ok()?)))
 }

@@ -20,9 +20,12 @@ use lakeshared_types::{BlockNumber, Fork, ForkId, PAGE_SIZE, Page};
 
 use crate::saved_files::SavedFiles;
 use crate::settings::Settings;
+use crate::stop_result::mark_files_unsaved;
+use crate::upload_owner::{MissingUpload, find_missing_upload};
 use lakeshared_installation::recreate_directory;
 
 pub(crate) const CLUSTER_CONFIG_NAME: &str = "lakeshared.toml";
+pub(crate) const DATA_DIRECTORY_NAME: &str = "pgdata";
 const STAGING_DIRECTORY_NAME: &str = "saved_files";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -92,7 +95,12 @@ pub(crate) fn replace_settings_files(path: &Path, settings: &Settings) -> anyhow
     replace_file(path, "postgresql.conf", &settings.file_contents, 0o644)
 }
 
-fn replace_file(directory: &Path, name: &str, text: &str, mode: u32) -> anyhow::Result<()> {
+pub(crate) fn replace_file(
+    directory: &Path,
+    name: &str,
+    text: &str,
+    mode: u32,
+) -> anyhow::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.write_all(text.as_bytes())?;
     (file.as_file()).set_permissions(Permissions::from_mode(mode))?;
@@ -111,6 +119,8 @@ pub(crate) struct StartState {
     init_forks: Vec<(ForkId, Vec<Page>)>,
     /// Present if the previous writer stopped cleanly.
     saved_files: Option<SavedFiles>,
+    /// If present, the writer must not start.
+    pub(crate) missing_upload: Option<MissingUpload>,
 }
 
 impl StartState {
@@ -133,6 +143,10 @@ impl StartState {
                     .spawn(|| SavedFiles::download_files(&bucket, &handover, &staging_directory));
                 let mut state = StartState::fetch_once(&mut client, leadership)?;
                 state.saved_files = join_thread(download)?;
+                if state.saved_files.is_none() && !state.init_forks.is_empty() {
+                    state.missing_upload =
+                        find_missing_upload(node, &bucket, &handover, &state.system_state)?;
+                }
                 for (_, info, data) in state
                     .saved_files
                     .iter()
@@ -181,6 +195,7 @@ impl StartState {
             abort_records: AbortRecords::default(),
             init_forks: Vec::new(),
             saved_files: None,
+            missing_upload: None,
         })
     }
 
@@ -213,6 +228,7 @@ impl StartState {
             abort_records,
             init_forks,
             saved_files: None,
+            missing_upload: None,
         })
     }
 
@@ -235,7 +251,7 @@ impl StartState {
         self.system_state.write_stored_files(path)?;
         self.system_state.write_slots(path)?;
         self.abort_records.write_wal(path)?;
-        Ok(())
+        Ok(mark_files_unsaved(path)?)
     }
 
     /// Turns the directory from [`StartState::write_files`] into that of a reader.

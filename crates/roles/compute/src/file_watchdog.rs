@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 /// Equals the timeout of the data directory's probe.
-const ACCESS_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const ACCESS_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Of the running calls of [`monitor_disk_access`].
 static START_TIMES: Mutex<Vec<Instant>> = Mutex::new(Vec::new());

@@ -14,6 +14,7 @@ use crate::file_watchdog::has_blocked_access;
 use crate::pending_upload::has_pending_upload;
 use crate::postmaster_probe::PostmasterProbe;
 use crate::server_messages::start_file_probe;
+use crate::upload_owner::start_cancelling_upload;
 use crate::writer_checks::{Check, Checker};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,7 +36,7 @@ pub(crate) struct LeaseDriver {
     disk_probe: Arc<DiskProbe>,
     log_file_probe: Option<Arc<DiskProbe>>,
     checker: Arc<Checker>,
-    server_address: String,
+    node: NodeContext,
     state: Mutex<State>,
 }
 
@@ -78,7 +79,7 @@ impl LeaseDriver {
             disk_probe,
             log_file_probe: start_file_probe()?,
             checker: Checker::start(config)?,
-            server_address: node.address.clone(),
+            node: node.clone(),
             state: Mutex::new(State {
                 owner: LeaseOwner::default(),
                 exchange: RelayClient::new(config, WriterStatus::Idle),
@@ -182,7 +183,7 @@ impl LeaseDriver {
         if state.phase != Phase::Running || streamer_report.is_none() {
             state.postmaster_probe = None;
         } else if let Some(pid) = state.postmaster_pid.take() {
-            state.postmaster_probe = PostmasterProbe::start(self.server_address.clone(), pid)
+            state.postmaster_probe = PostmasterProbe::start(self.node.address.clone(), pid)
                 .inspect_err(|error| tracing::warn!(%error, "cannot probe the postmaster"))
                 .ok();
         }
@@ -222,6 +223,7 @@ impl LeaseDriver {
             tracing::error!(
                 "a disk blocks the upload of unlogged relations; other writers can start"
             );
+            start_cancelling_upload(&self.node);
         }
         state.is_upload_blocked = is_upload_blocked;
         let observation = Observation {
@@ -312,6 +314,12 @@ impl HeldTerm {
 
     pub(crate) fn has_standby(&self) -> bool {
         is_recent(self.driver.state.lock().peer_time)
+    }
+
+    /// Unlike [`HeldTerm::has_standby`], it returns false as soon as the standby announces its exit.
+    pub(crate) fn has_running_standby(&self) -> bool {
+        let state = self.driver.state.lock();
+        is_recent(state.peer_time) && !state.has_peer_exited
     }
 
     /// No process of PostgreSQL may still be running.

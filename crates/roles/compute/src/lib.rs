@@ -17,7 +17,9 @@ mod server_messages;
 mod settings;
 mod source_directory;
 mod stop_record;
+mod stop_result;
 mod supervisor;
+mod upload_owner;
 mod writer_checks;
 
 pub use access_rules::{AccessRulesRecord, ImportedAccessRules};
@@ -26,4 +28,5 @@ pub use initdb::{copy_initial_data_directory, create_initial_data_directory};
 pub use saved_files::{parse_saved_part, upload_saved_files, verify_saved_files};
 pub use settings::check_settings;
 pub use stop_record::read_stop_lsn;
+pub use stop_result::{UnsavedRelations, check_stop_result};
 pub use supervisor::run_node;

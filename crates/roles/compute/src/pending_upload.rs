@@ -13,9 +13,10 @@ use lakeshared_types::{Lsn, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::saved_files::{compute_checksum, read_unconfirmed_stop, upload_saved_files};
+use crate::stop_result::mark_files_saved;
 
-const FILE_NAME: &str = "pending_upload.json";
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const RECORD_FILE_NAME: &str = "pending_upload.json";
+pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The data directory is that of a server that shut down cleanly at `lsn`.
 #[derive(Serialize, Deserialize)]
@@ -27,7 +28,7 @@ struct PendingUpload {
 }
 
 fn get_record_path(node: &NodeContext) -> PathBuf {
-    node.data_directory.join(FILE_NAME)
+    node.data_directory.join(RECORD_FILE_NAME)
 }
 
 pub(crate) fn record_pending_upload(
@@ -98,6 +99,7 @@ fn upload_if_current(
         "they fail their checksum"
     );
     upload_saved_files(bucket, data_directory, log_id, record.lsn)?;
+    mark_files_saved(data_directory);
     tracing::info!(lsn = %record.lsn, "saved the unlogged relations of the last stop");
     Ok(())
 }

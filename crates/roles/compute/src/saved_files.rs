@@ -111,6 +111,11 @@ fn format_directory_name(lsn: Lsn) -> String {
     format!("{SAVED_FILES_DIRECTORY}/{:016X}", lsn.0)
 }
 
+/// Names the empty object that lets other writers start without the files of the stop at `lsn`.
+pub(crate) fn format_cancellation_name(lsn: Lsn, log_id: u64) -> String {
+    format!("{}-{log_id:016x}/cancelled", format_directory_name(lsn))
+}
+
 /// Identifies the parts of one stop.
 #[derive(Clone, Copy)]
 struct StopId {

@@ -22,8 +22,8 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use crate::access_rules::ImportedAccessRules;
 use crate::clean_stop;
 use crate::data_directory::{
-    CLUSTER_CONFIG_NAME, StartState, remove_system_settings, replace_settings_files,
-    write_configuration, write_topology,
+    CLUSTER_CONFIG_NAME, DATA_DIRECTORY_NAME, StartState, remove_system_settings,
+    replace_settings_files, write_configuration, write_topology,
 };
 use crate::file_watchdog::monitor_disk_access;
 use crate::lease_driver::{HeldTerm, LeaseDriver};
@@ -33,6 +33,8 @@ use crate::published_settings::CurrentSettings;
 use crate::saved_files::read_unconfirmed_stop;
 use crate::server::Server;
 use crate::settings::{LIBRARIES_SETTING, build_library_list};
+use crate::stop_result::check_stop_result;
+use crate::upload_owner::request_owner_record;
 use lakeshared_installation::{Installation, run_to_completion};
 
 const READER_ARGUMENTS: [&str; 3] = [
@@ -51,6 +53,8 @@ const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_FREE_BYTES: u64 = 32 << 20;
 /// Long enough for a standby to win the election.
 const RESTART_DELAY: Duration = Duration::from_secs(2);
+/// Between the campaigns of a writer that waits for the upload of a stopped one.
+const MISSING_UPLOAD_DELAY: Duration = Duration::from_secs(5);
 /// A fault can end single starts, but this many in a row have a cause that a restart keeps.
 const MAX_FAILED_START_COUNT: u32 = 5;
 /// A start that fails later than this was waiting for another node.
@@ -74,7 +78,7 @@ pub fn run_node(
         node,
         installation: Installation::locate(&node.data_directory)?,
         settings: CurrentSettings::new(node, access_rules)?.into(),
-        data_directory: node.data_directory.join("pgdata"),
+        data_directory: node.data_directory.join(DATA_DIRECTORY_NAME),
         lease_driver: (node.role == Role::Writer).then(start_driver).transpose()?,
         disk_probe,
         open_standard_error,
@@ -92,6 +96,7 @@ pub fn run_node(
     {}
     if let Some(driver) = &supervisor.lease_driver {
         driver.announce_exit();
+        check_stop_result(&node.data_directory)?;
     }
     tracing::info!("stopped");
     Ok(())
@@ -174,6 +179,7 @@ impl Supervisor<'_> {
             .map(|term| term.get_handover().get_log_end());
         let mut is_reload_pending = false;
         let mut stop_delay = None;
+        let mut is_disk_blocked = false;
         let exit_status = loop {
             let exit_status = server.get_exit_status()?;
             if exit_status.is_some() || term.as_ref().is_some_and(HeldTerm::has_resigned) {
@@ -182,8 +188,14 @@ impl Supervisor<'_> {
             if self.is_stop_requested()? {
                 let Some(term) = &term else { break None };
                 stop_delay.get_or_insert_with(|| term.leadership.delay_log_node_stops());
-                if !self.must_postpone_stop(term) {
-                    break None;
+                match self.must_postpone_stop(term) {
+                    Ok(true) => {}
+                    Ok(false) => break None,
+                    Err(error) => {
+                        tracing::error!("stopping as after a crash: {error:#}");
+                        is_disk_blocked = true;
+                        break None;
+                    }
                 }
             }
             self.forward_topology(&mut topology);
@@ -215,6 +227,7 @@ impl Supervisor<'_> {
         };
         let has_resigned = term.as_ref().is_some_and(HeldTerm::has_resigned);
         let stopping_term = term.as_ref().filter(|term| match has_resigned {
+            _ if is_disk_blocked => false,
             true => exit_status.is_none() && self.can_save_after_resignation(term),
             false => {
                 exit_status.is_none_or(|status| status.success())
@@ -317,7 +330,17 @@ impl Supervisor<'_> {
                 .run_on_thread(move |node| StartState::fetch(node, &leadership, report_failure))
             {
                 Ok(Some(Some(start_state))) if !self.is_stop_requested()? => {
-                    return Ok(Some((term, start_state)));
+                    let Some(upload) = &start_state.missing_upload else {
+                        return Ok(Some((term, start_state)));
+                    };
+                    term.release_lease();
+                    tracing::error!(
+                        "waiting for {0}, which stopped without uploading its unlogged relations; start {0}, \
+                         or create the empty object {1} to start with empty unlogged tables",
+                        upload.owner_name,
+                        upload.cancellation_name
+                    );
+                    self.delay_restart(MISSING_UPLOAD_DELAY)?;
                 }
                 // Another writer has won, or this one has resigned.
                 Ok(Some(None)) => term.release_lease(),
@@ -354,17 +377,21 @@ impl Supervisor<'_> {
     }
 
     /// A standby would start with empty unlogged relations unless they can be uploaded. Without a
-    /// standby, they are safe on this node's disk.
-    fn must_postpone_stop(&self, term: &HeldTerm) -> bool {
+    /// standby, they are safe on this node's disk. Fails if a disk blocks their listing for
+    /// `writer.shutdown_timeout`, during which the server keeps running.
+    fn must_postpone_stop(&self, term: &HeldTerm) -> anyhow::Result<bool> {
+        let timeout = self.node.config.writer.shutdown_timeout;
         if term.has_standby()
-            && clean_stop::can_have_unlogged_relations(&self.data_directory)
+            && clean_stop::check_unlogged_relations(&self.data_directory, timeout).with_context(
+                || format!("a disk has blocked the listing of unlogged relations for {timeout:?}"),
+            )?
             && let Err(error) = clean_stop::check_store(&self.node.config)
         {
             tracing::warn!(%error, "postponing the stop until unlogged relations can be uploaded");
             std::thread::sleep(STORE_RETRY_DELAY);
-            return true;
+            return Ok(true);
         }
-        false
+        Ok(false)
     }
 
     /// Returns whether a standby would start with empty unlogged relations once this node has exited.
@@ -417,13 +444,20 @@ impl Supervisor<'_> {
         let deadline = boot_time + config.writer.shutdown_timeout;
         term.enter_phase(Phase::Stopping { deadline });
         set_deadline();
+        let has_priority = !has_resigned && clean_stop::can_have_unlogged_relations(path);
         if let Some(driver) = &self.lease_driver {
             // Log nodes that restart meanwhile do not renew the lease.
-            driver.set_upload_priority(
-                !has_resigned && clean_stop::can_have_unlogged_relations(path),
-            );
+            driver.set_upload_priority(has_priority);
         }
+        let mut needs_owner_record = has_priority;
         while server.get_exit_status()?.is_none() {
+            if needs_owner_record && !term.has_running_standby() {
+                needs_owner_record = false;
+                let handover = term.leadership.get_handover();
+                if let Err(error) = request_owner_record(self.node, &handover, path) {
+                    tracing::warn!("other writers will not wait for a failed upload: {error:#}");
+                }
+            }
             let delays_failover = has_resigned
                 && start_time.elapsed() > RESIGNATION_TIMEOUT
                 && !clean_stop::have_sessions_ended(path);
@@ -524,11 +558,11 @@ impl Supervisor<'_> {
             return Err(error);
         }
         tracing::warn!("{error:#}; retrying in {RESTART_DELAY:?}");
-        self.delay_restart()
+        self.delay_restart(RESTART_DELAY)
     }
 
-    fn delay_restart(&self) -> anyhow::Result<Outcome> {
-        let retry_time = Instant::now() + RESTART_DELAY;
+    fn delay_restart(&self, delay: Duration) -> anyhow::Result<Outcome> {
+        let retry_time = Instant::now() + delay;
         let result = self.wait_until(|| Ok((Instant::now() >= retry_time).then_some(())))?;
         Ok(result.map_or(Outcome::Stop, |()| Outcome::Restart))
     }

@@ -71,11 +71,11 @@ pub fn run_command(command: LocalCommand) -> anyhow::Result<()> {
         }
         LocalCommand::Stop { name, location } => {
             let directory = ClusterDirectory::new(&location.data_dir)?;
-            process::stop_nodes(&directory, [directory.load_config()?.get_node(&name)?])
+            process::stop_and_check_nodes(&directory, [directory.load_config()?.get_node(&name)?])
         }
         LocalCommand::Down { location } => {
             let directory = ClusterDirectory::new(&location.data_dir)?;
-            process::stop_nodes(&directory, &directory.load_config()?.nodes)
+            process::stop_and_check_nodes(&directory, &directory.load_config()?.nodes)
         }
     }
 }

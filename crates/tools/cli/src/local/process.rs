@@ -10,6 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use lakeshared_compute::{UnsavedRelations, check_stop_result};
 use lakeshared_config::{NodeConfig, Role};
 use lakeshared_net::bind_listener;
 use nix::errno::Errno;
@@ -171,6 +172,28 @@ pub fn start_node(directory: &ClusterDirectory, node: &NodeConfig) -> anyhow::Re
         started.check_running()?;
         Ok(is_postgres || TcpStream::connect(&node.address).is_ok())
     })?;
+    Ok(())
+}
+
+/// Like [`stop_nodes`], but then fails if the next writer can lack the unlogged relations of one of `nodes`.
+pub fn stop_and_check_nodes<'a>(
+    directory: &ClusterDirectory,
+    nodes: impl IntoIterator<Item = &'a NodeConfig> + Copy,
+) -> anyhow::Result<()> {
+    let mut running_writers = Vec::new();
+    for node in nodes {
+        if node.role == Role::Writer && find_process(directory, node)?.is_some() {
+            running_writers.push(node);
+        }
+    }
+    stop_nodes(directory, nodes)?;
+    for node in running_writers {
+        let context = format!("{} has stopped", node.name);
+        match check_stop_result(&directory.get_data_directory(node)) {
+            Err(error @ UnsavedRelations::Awaited) => eprintln!("{context}: {error}"),
+            result => result.context(context)?,
+        }
+    }
     Ok(())
 }
 
