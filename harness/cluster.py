@@ -143,7 +143,8 @@ def reserve_port_range() -> Iterator[int]:
     deadline = time.monotonic() + PORT_RANGE_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
         for base_port in range(FIRST_PORT, LAST_PORT, PORTS_PER_CLUSTER):
-            lock_path = Path(tempfile.gettempdir(), f"lakeshared-ports-{os.getuid()}-{base_port}")
+            # Not in TMPDIR: runs with different values of it use the same ports.
+            lock_path = Path("/tmp", f"lakeshared-ports-{os.getuid()}-{base_port}")
             with lock_path.open("w") as lock_file:
                 try:
                     fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
