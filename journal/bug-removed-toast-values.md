@@ -14,7 +14,9 @@ or with "missing chunk number 0". No visible row was damaged.
 | The oldest snapshot ends during the command, which then prunes the TOAST page that it reads | Unexpected chunk 4 |
 
 The workload's values have seven chunks, and a read prunes only a full page, which holds the first four. Stock PostgreSQL 17.10 gives the same errors for the first two sequences.
-CI kept no data, so which sequence occurred there is unknown. Readers and scan nodes read a value at an LSN at which its row is visible, and are not affected.
+CI kept no data, so which sequence occurred there is unknown. The workload's steps, with more TOAST values and no restarts, failed in 10 of 5,343 `CLUSTER`
+commands on stock PostgreSQL, in 3 of 1,787 here, and in none of 4,176 after the fix.
+Readers and scan nodes read a value at an LSN at which its row is visible, and are not affected.
 
 **Fix.** Patch 0032 fetches such a value once, and tolerates missing chunks only if the row's deletion has committed. Pruning cannot be told from corruption, so an older snapshot still gets the error:
 
