@@ -24,9 +24,9 @@ a lookup function formed a cycle: 22 views took 506 refreshes instead of 44. Wit
 The locks were meant for columnar scans, but those have a scan counter too. Scans by TID and with `TABLESAMPLE` have none, so the block counter is read as well. In an empty view they leave only a lock,
 which therefore still counts there. A refresh that leaves a view empty repeats no other view, so empty views form no cycle.
 
-A new tester (a model) showed that a function's own `max_parallel_workers_per_gather` let a worker read a view without a trace in the counters. The refresh now also sets `max_parallel_workers = 0`.
-In a database with a function that names this setting too, locks count as before, since a false cycle is the lesser harm. `test_view_is_refreshed_after_an_input_that_a_worker_can_read` has both cases.
-`test_function_that_sets_max_parallel_workers_causes_no_false_cycle` is an expected failure.
+A new tester (a model) showed that a function's own `max_parallel_workers_per_gather` let a worker read a view without a trace in the counters. A function can override `max_parallel_workers = 0` too,
+and counting locks in a database with such a function brought the false cycles back. The refresh now sets `lakeshared.forbid_parallel_plans`, with which a planner hook allows no parallel plan.
+The tests are `test_view_is_refreshed_after_an_input_that_a_worker_can_read` and `test_function_that_sets_max_parallel_workers_causes_no_false_cycle`.
 
 A view that failed for a handler's result, as by dividing by it, made the cut-over fail. A failed refresh is now repeated for as long as others succeed, in the second phase too.
 So a view that always fails is reported later: after the other views that call a function are stable.

@@ -206,7 +206,6 @@ def test_view_is_refreshed_after_an_input_that_a_worker_can_read(cluster, stock_
     assert run_sql(migration.target, "TABLE report") == [(7,)]
 
 
-@pytest.mark.xfail(reason="a lock counts as a read if a worker can start", strict=False)
 def test_function_that_sets_max_parallel_workers_causes_no_false_cycle(cluster, stock_dsn):
     schema = """
         CREATE FUNCTION unused() RETURNS int SET max_parallel_workers = 2 RETURN 1;

@@ -7,6 +7,7 @@ mod function_owner;
 mod health;
 mod json_log;
 mod library_use;
+mod parallel_plans;
 mod session_move;
 mod session_state;
 mod snapshot_setting;
@@ -45,6 +46,7 @@ pub extern "C-unwind" fn _PG_init() {
     library_use::install_hook();
     session_state::define_settings();
     snapshot_setting::define_setting();
+    parallel_plans::install_hook();
     if node.role == Role::Reader {
         lakeshared_extension_reader::install_hooks(node);
     } else {

@@ -13,15 +13,13 @@ const REBUILD_EXPRESSION_INDEXES: &str = "
     WHERE relkind = 'm' AND (indexprs IS NOT NULL OR indpred IS NOT NULL) \\gexec";
 /// A lock proves no read, because the parser also locks the views of a branch that never runs. The
 /// counters outlast an error handler's rollback. A scan by TID or with a sample counts only its blocks,
-/// so the lock is its only trace in an empty view. That also holds for a parallel worker's scan, which
-/// only a function that sets `max_parallel_workers` can start.
-const SELECT_READ_VIEWS: &str = r"
+/// so the lock is its only trace in an empty view.
+const SELECT_READ_VIEWS: &str = "
     ARRAY(SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND (
         pg_stat_get_xact_numscans(oid) > 0 OR pg_stat_get_xact_blocks_fetched(oid) > 0
         OR oid IN (SELECT indrelid FROM pg_index WHERE pg_stat_get_xact_numscans(indexrelid) > 0)
         OR CASE WHEN oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
-            THEN pg_relation_size(oid) = 0 OR EXISTS (SELECT FROM pg_proc WHERE pg_proc.oid >= 16384
-                AND concat(proconfig, prosrc, pg_get_function_sqlbody(pg_proc.oid)) ~* 'max_parallel_workers\M') END))";
+            THEN pg_relation_size(oid) = 0 END))";
 
 /// The result of a refresh that has committed.
 #[derive(Deserialize)]
@@ -63,9 +61,10 @@ impl View {
         stops_on_error: bool,
     ) -> anyhow::Result<Option<Refresh>> {
         let size = format!("pg_relation_size({})", quote_literal(&self.name));
+        let target = target.with_options("--lakeshared.forbid_parallel_plans=on");
         let output = target.run_script(&format!(
             "{}{}
-            SET track_counts = on; SET max_parallel_workers_per_gather = 0; SET max_parallel_workers = 0;
+            SET track_counts = on;
             SELECT {size} AS previous_size \\gset
             BEGIN; {}\\if :ERROR
                 ROLLBACK; SELECT 'null';
