@@ -18,13 +18,20 @@ And it missed `jsonpath`, whose text omits the parentheses of `(@.a - @.b).abs()
 
 The schema's dump changes constants in the same way, and with them generated columns and materialized views. No SQL evaluates a stored expression's constant, so the cut-over compares its bytes on both servers.
 
-**Open.** That misses a constant inside a literal of a composite type, a range or a user's array type, whose bytes contain OIDs at offsets that depend on the value.
-`test_composite_constant_with_an_inexact_text_form_is_kept` is an expected failure.
+The bytes of a composite type, a range or an array also contain OIDs, which differ between servers. The command walks them by the layouts in the catalogs, and compares only the inner values.
+
+Further testers (models) found two gaps:
+
+| Gap | Fix |
+|---|---|
+| The copy filled an index with a function whose constant had changed. After the function's repair, the cut-over succeeded, and a query through that index returned 0 rows instead of 20 | `start` records whether all constants were exact before the copy. Unless they were, the cut-over rebuilds the indexes that call users' functions, and compares generated columns even with `--comparison-jobs 0` |
+| PostgreSQL 14 prints the `jsonpath` `(1).abs()` as `1.abs()`, which version 17 rejects, so `start` failed after `check` had passed | `check` tests the rows for that syntax, and has the writer parse the dump's `jsonpath` and `jsonpath[]` literals. For one inside another type, `start` still fails with the parser's error, before it copies anything |
 
 **Rejected.** Casting a whole column's text back to its type would run the constraints of users' domains as a superuser. Hashing the binary form fails for `seg`, which has none.
 Binary replication is no alternative, because `xml_send` also rewrites the declaration. Copying those tables again during the cut-over was rejected: an interruption would leave a subscribed table empty.
 
 **Cost.** A database with such values must rewrite them first. `check` reads the tables with a tested column, and the cut-over compares them even with `--comparison-jobs 0`.
 
-**Test.** `test_xml_values_that_the_copy_would_change_are_refused`, `test_check_names_each_column_with_an_inexact_text_form`, `test_cut_over_refuses_a_constant_that_the_dump_has_changed` and
-`test_cut_over_refuses_a_value_with_an_inexact_text_form` in `tests/test_migrate_schemas.py`.
+**Test.** `test_xml_values_that_the_copy_would_change_are_refused`, `test_check_names_each_column_with_an_inexact_text_form`, `test_cut_over_refuses_a_constant_that_the_dump_has_changed`,
+`test_cut_over_refuses_a_value_with_an_inexact_text_form`, `test_cut_over_refuses_a_changed_constant_inside_another_type`, `test_index_is_rebuilt_after_the_repair_of_a_constant_of_its_function` and
+`test_generated_column_is_compared_after_the_repair_of_a_constant` in `tests/test_migrate_schemas.py`. The tests have no PostgreSQL 14, so its syntax was checked with a separate script.

@@ -451,14 +451,97 @@ def test_cut_over_refuses_a_constant_that_the_dump_has_changed(cluster, stock_ds
     migration.check_equal_rows("SELECT tsquerysend(query), seg_lower(get_width()) FROM searches")
 
 
-@pytest.mark.xfail(reason="the bytes of a composite value are not compared", raises=AssertionError)
-def test_composite_constant_with_an_inexact_text_form_is_kept(cluster, stock_dsn):
-    schema = """CREATE TYPE search AS (query tsquery);
-        CREATE VIEW searches AS SELECT '("a & (b & c)")'::search"""
-    migration = Migration(cluster, stock_dsn, "composite_constant", schema)
+# A type, a literal with `@` for its last base value, and an exact and an inexact base value.
+NESTED_CONSTANTS = [
+    ("search", '("@")', "a & b & c", "a & (b & c)"),
+    ("seg[]", "{{1,NULL},{2,@}}", "1.5", "1.2345678"),
+    ("document[]", "{<a/>,NULL,<ab/>,@}", "<b/>", "\"<?xml version=''1.0''?><b/>\""),
+    ("mailbox", '{"(<a/>,)",NULL,"(,@)"}', "a|b|c", r"\"a|(b|c)\""),
+    ("span", "(,@]", "1.5", "1.2345678"),
+    ("span", "[1,@]", "1.5", "1.2345678"),
+    ("span_multirange", "{(,0),[0.5,0.75],[1,@)}", "1.5", "1.2345678"),
+    ("query_range", "[a,@]", "a&b&c", '"a&(b&c)"'),
+    ("query_multirange", "{[a,b],[a&b,@]}", "a&b&c", '"a&(b&c)"'),
+    ("profile", "(t,red,x,1,,n,pg_class,{red},empty,{},@)", "$.a", '"$?((1-@).abs()>5)"'),
+    ("profile", f"(,red,{'x' * 201},1,2,,,,,,@)", f"$.{'a' * 200}", '"$?((1-@).abs()>5)"'),
+]
+
+
+def test_cut_over_refuses_a_changed_constant_inside_another_type(cluster, stock_dsn):
+    schema = (
+        INEXACT_TYPES
+        + """CREATE TYPE search AS (query tsquery); CREATE TYPE color AS ENUM ('red');
+        CREATE TYPE query_range AS RANGE (subtype = tsquery);
+        CREATE TYPE profile AS (is_active bool, color color, note text, count int8, rank int2,
+            label name, source regclass, colors color[], span span, spans span_multirange,
+            rule jsonpath);
+        CREATE TYPE altered AS (removed tsquery, query tsquery);
+        CREATE VIEW old_layout AS SELECT '("a & (b & c)",a)'::altered;
+        ALTER TYPE altered DROP ATTRIBUTE removed, ADD ATTRIBUTE added xml;"""
+    )
+    definitions = ""
+    for index, (type_name, literal, exact_value, inexact_value) in enumerate(NESTED_CONSTANTS):
+        schema += f"""CREATE VIEW exact{index}
+            AS SELECT '{literal.replace("@", exact_value)}'::{type_name} AS value;"""
+        definitions += f"""CREATE OR REPLACE VIEW inexact{index}
+            AS SELECT '{literal.replace("@", inexact_value)}'::{type_name} AS value;"""
+    migration = Migration(cluster, stock_dsn, "nested_constants", schema + definitions)
     migration.run_command("start")
+    with pytest.raises(RuntimeError, match="jsonpath, xml, tsquery or seg constant") as error:
+        migration.run_command("cut-over")
+    names = re.findall(r"view public\.(\w+)", str(error.value))
+    assert sorted(names) == sorted(f"inexact{index}" for index in range(len(NESTED_CONSTANTS)))
+    run_sql(migration.target, definitions)
     migration.run_command("cut-over")
-    migration.check_equal_rows("SELECT tsquerysend((search).query) FROM searches")
+    migration.check_equal_rows("SELECT tsquerysend((value).query) FROM inexact0")
+
+
+UNBALANCED_FUNCTION = """CREATE OR REPLACE FUNCTION is_unbalanced(body jsonb) RETURNS bool IMMUTABLE
+    RETURN jsonb_path_exists(body, '$ ? ((@.paid - @.due).abs() > 5)');"""
+
+
+def test_index_is_rebuilt_after_the_repair_of_a_constant_of_its_function(cluster, stock_dsn):
+    schema = f"""{UNBALANCED_FUNCTION} CREATE ROLE lender;
+        CREATE FUNCTION is_flagged(body jsonb) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
+            ASSERT current_user = 'lender'; RETURN public.is_unbalanced(body); END$$;
+        CREATE TABLE loans (id int PRIMARY KEY, body jsonb); ALTER TABLE loans OWNER TO lender;
+        INSERT INTO loans VALUES (1, '{{"paid": 0, "due": 9}}');
+        CREATE INDEX ON loans (is_unbalanced(body));
+        CREATE INDEX flagged_loans ON loans (id) WHERE is_flagged(body)"""
+    migration = Migration(cluster, stock_dsn, "repaired_index", schema)
+    migration.run_command("start")
+    run_sql(migration.target, UNBALANCED_FUNCTION)
+    migration.run_command("cut-over")
+    options = "-c enable_seqscan=off -c lakeshared.columnar=off -c role=lender"
+    for function in ["is_unbalanced", "is_flagged"]:
+        query = f"SELECT id FROM loans WHERE {function}(body)"
+        assert run_sql(make_conninfo(migration.target, options=options), query) == [(1,)]
+
+
+def test_index_is_kept_if_the_dump_has_changed_no_constant(cluster, stock_dsn):
+    schema = """CREATE FUNCTION is_due(body jsonb) RETURNS bool IMMUTABLE RETURN body @? '$.due';
+        CREATE TABLE loans (id int PRIMARY KEY, body jsonb);
+        CREATE INDEX due_loans ON loans (is_due(body))"""
+    migration = Migration(cluster, stock_dsn, "kept_index", schema)
+    migration.run_command("start")
+    query = "SELECT pg_relation_filenode('due_loans')"
+    file_node = run_sql(migration.target, query)
+    migration.run_command("cut-over")
+    assert run_sql(migration.target, query) == file_node
+
+
+def test_generated_column_is_compared_after_the_repair_of_a_constant(cluster, stock_dsn):
+    schema = f"""{UNBALANCED_FUNCTION} CREATE TABLE loans (id int PRIMARY KEY, body jsonb,
+            is_flagged bool GENERATED ALWAYS AS (is_unbalanced(body)) STORED);
+        INSERT INTO loans VALUES (1, '{{"paid": 0, "due": 9}}')"""
+    migration = Migration(cluster, stock_dsn, "repaired_column", schema)
+    migration.run_command("start")
+    run_sql(migration.target, UNBALANCED_FUNCTION)
+    with pytest.raises(RuntimeError, match=r"table public\.loans differ"):
+        migration.run_command("cut-over", "--comparison-jobs=0")
+    run_sql(migration.target, "UPDATE loans SET body = body")
+    migration.run_command("cut-over", "--comparison-jobs=0")
+    migration.check_equal_rows("TABLE loans")
 
 
 def test_triggers_policies_and_unvalidated_constraints_do_not_affect_the_copy(cluster, stock_dsn):

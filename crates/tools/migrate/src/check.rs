@@ -48,6 +48,7 @@ impl Migration {
         );
         if problems.is_empty() {
             problems.extend(self.list_text_form_problems()?);
+            problems.extend(self.list_constant_problems()?);
         }
         problems.extend(self.list_writer_problems()?);
         let available_names = self

@@ -140,7 +140,7 @@ impl<'a> CutOver<'a> {
             self.options.ignores_schema_changes || migration.has_same_definitions(record)?,
             "the source's schema has changed since the start, or the database's settings or privileges have; make the same changes on the cluster, run `lakeshared migrate start` again, and pass --ignore-schema-changes"
         );
-        migration.compare_schema_constants()?;
+        self.attempt.compare_schema_constants()?;
         match migration.get_status()?.pending_tables.first() {
             Some(name) => {
                 bail!("table {name} is not copied yet; `lakeshared migrate start` waits for it")
@@ -198,6 +198,12 @@ impl<'a> CutOver<'a> {
             );
             job_count = DEFAULT_COMPARISON_JOB_COUNT.into();
         }
+        let can_have_used_changed_function =
+            migration.can_have_used_changed_function(&subscription.record)?;
+        if can_have_used_changed_function {
+            (self.report_step)("Rebuilding the indexes that call users' functions");
+            attempt.rebuild_function_indexes()?;
+        }
         let tables = migration.list_compared_tables(job_count > 0)?;
         (self.report_step)(
             "Copying sequences, unlogged tables and large objects, and refreshing materialized views",
@@ -216,6 +222,7 @@ impl<'a> CutOver<'a> {
             let mut tables = migration.list_logged_tables()?;
             tables.retain(|table| {
                 checks.contains_table(table)
+                    || can_have_used_changed_function && table.has_generated_column()
                     || file_nodes
                         .is_some_and(|nodes| nodes.get(&table.oid) != Some(&table.file_node))
             });

@@ -1,5 +1,4 @@
--- Each object whose expressions have constants with an inexact text form, and the hashes of their bytes.
--- Other arrays and composite values contain OIDs, which differ between servers.
+-- Each object whose expressions have constants of the listed types, and their bytes.
 WITH trees (classid, objid, tree) AS (
     SELECT tableoid, oid, adbin::text FROM pg_attrdef
     UNION ALL SELECT tableoid, oid, conbin::text FROM pg_constraint
@@ -12,14 +11,13 @@ WITH trees (classid, objid, tree) AS (
     UNION ALL SELECT 'pg_class'::regclass, partrelid, partexprs::text FROM pg_partitioned_table
     UNION ALL SELECT 'pg_class'::regclass, indexrelid, unnest(ARRAY[indexprs::text, indpred::text]) FROM pg_index
 ), constants AS (
+    -- A pattern with each of the users' types could exceed the size limit.
     SELECT classid, objid, regexp_matches(tree, (
-        SELECT format(':consttype (?:%s) [^][{}]* \[ ([-0-9 ]+) \]', string_agg(oid::text, '|')) FROM pg_type
-        WHERE oid IN ('xml'::regtype, 'xml[]'::regtype, 'tsquery'::regtype, 'tsquery[]'::regtype,
-                'jsonpath'::regtype, 'jsonpath[]'::regtype)
-            OR typoutput::oid IN (SELECT oid FROM pg_proc WHERE prosrc = 'seg_out')
+        SELECT format(':consttype (%s|\d{5,}) [^][{}]* \[ ([-0-9 ]+) \]', string_agg(oid::text, '|'))
+        FROM pg_type WHERE oid < 10000 AND oid IN ($1)
     ), 'g') AS captures FROM trees
 )
 SELECT pg_identify_object_as_address(classid, objid, 0)::text AS address, pg_describe_object(classid, objid, 0) AS description,
     -- Whether the bytes are signed depends on the processor.
-    array_agg(encode(sha256(ARRAY(SELECT unnest(string_to_array(captures[1], ' '))::int & 255)::text::bytea), 'hex')) AS hashes
-FROM constants GROUP BY classid, objid
+    json_agg(json_build_array(captures[1]::int8, ARRAY(SELECT unnest(string_to_array(captures[2], ' '))::int & 255))) AS constants
+FROM constants WHERE captures[1]::oid IN ($1) GROUP BY classid, objid

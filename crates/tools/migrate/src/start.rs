@@ -36,7 +36,10 @@ impl Migration {
         }
         let attempt = Attempt::begin(self)?;
         match self.get_phase()? {
-            Phase::NotStarted => attempt.migration.create_schema(properties_hash)?,
+            Phase::NotStarted => {
+                attempt.migration.create_schema(properties_hash)?;
+                attempt.set_has_exact_constants(self.list_changed_constants()?.is_empty())?;
+            }
             phase => ensure!(phase != Phase::CutOver, "the database is already cut over"),
         }
         // A new slot would skip the changes since the tables were copied.
@@ -132,6 +135,7 @@ impl Migration {
             source_start_time: Some(self.read_source_start_time()?),
             schema_hash: hash_schema(&schema),
             properties_hash: Some(properties_hash),
+            has_exact_constants: false,
             has_copied_read_only: read_only == Some(true),
             completion: None,
         };

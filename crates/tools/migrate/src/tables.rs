@@ -54,6 +54,10 @@ impl Table {
         quote_qualified_name(&self.schema_name, &self.table_name)
     }
 
+    pub(crate) fn has_generated_column(&self) -> bool {
+        self.columns.iter().any(|(_, is_generated)| *is_generated)
+    }
+
     pub(crate) fn quote_columns(&self, includes_generated: bool) -> String {
         let columns = self.columns.iter();
         let columns = columns.filter(|(_, is_generated)| includes_generated || !is_generated);

@@ -1,12 +1,10 @@
 //! Finds the source's values that differ from the value that their text form denotes. Replication and
 //! `COPY` send that text and the checksums hash it, so no comparison of the two servers shows the change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use anyhow::ensure;
 use serde::Deserialize;
 
-use crate::Migration;
 use crate::server::Server;
 use crate::tables::Table;
 
@@ -22,6 +20,8 @@ struct ColumnCheck {
     expressions: Vec<String>,
     /// Whether the copy changes `value`, which has the base type and is not null.
     condition: String,
+    /// The condition finds a `jsonpath` that PostgreSQL 14 prints in another syntax than the cluster.
+    tests_old_syntax: bool,
 }
 
 impl ColumnCheck {
@@ -38,6 +38,11 @@ impl ColumnCheck {
 
     fn describe_change(&self, table: &Table) -> String {
         let (name, type_name) = (&self.name, &self.type_name);
+        if self.tests_old_syntax {
+            return format!(
+                "a jsonpath value in column {name} has an accessor on a number, as in (1).abs(), whose text form differs in PostgreSQL 17; rewrite it"
+            );
+        }
         let text = format!("format('%s', {name})");
         let (change, text) = match &*self.base_type_name {
             "xml" => (
@@ -87,37 +92,5 @@ impl TextFormChecks {
     /// `index` is a result of [`Self::build_aggregate`].
     pub(crate) fn describe_failure(&self, table: &Table, index: usize) -> String {
         self.checks_by_table[&table.oid][index].describe_change(table)
-    }
-}
-
-/// The constants with an inexact text form in one object of the schema.
-#[derive(Deserialize)]
-struct ObjectConstants {
-    /// It is the same on both servers.
-    address: String,
-    description: String,
-    hashes: BTreeSet<String>,
-}
-
-impl Migration {
-    /// Fails if the schema's dump has changed a constant, as in a view or a column's default.
-    pub(crate) fn compare_schema_constants(&self) -> anyhow::Result<()> {
-        let read_objects = |server: &Server| {
-            let server = server.with_options("--jit=off");
-            server.query_rows::<ObjectConstants>(include_str!("schema_constants.sql"))
-        };
-        let copies = read_objects(&self.target)?.into_iter();
-        let copied_hashes = BTreeMap::from_iter(copies.map(|copy| (copy.address, copy.hashes)));
-        let mut objects = read_objects(&self.source)?;
-        objects.retain(|object| {
-            (copied_hashes.get(&object.address))
-                .is_some_and(|hashes| !object.hashes.is_subset(hashes))
-        });
-        ensure!(
-            objects.is_empty(),
-            "the cluster has another jsonpath, xml, tsquery or seg constant than the source, because a dump uses the text form; REINDEX each index that calls a changed function, after you repeat the original definition on the cluster for: {}",
-            Vec::from_iter(objects.into_iter().map(|object| object.description)).join(", ")
-        );
-        Ok(())
     }
 }
