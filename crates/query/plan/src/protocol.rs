@@ -191,6 +191,12 @@ impl ScanError {
     /// The start of the `Unavailable` reason of a scan that needs a TOAST value during a storage outage.
     pub const STORAGE_OUTAGE_REASON: &str = "the scan node reaches no storage node";
 
+    /// Returns whether a scan node was cut off from storage when it raised this error. It can have
+    /// recovered since.
+    pub fn is_storage_outage(&self) -> bool {
+        matches!(self, ScanError::Unavailable(reason) if reason.contains(Self::STORAGE_OUTAGE_REASON))
+    }
+
     /// Adds `relation` to the reason of a refusal that does not name it yet.
     pub fn name_refused_relation(self, relation: RelationId) -> ScanError {
         match self {

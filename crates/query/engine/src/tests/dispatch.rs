@@ -38,6 +38,8 @@ struct SimulatedCluster<'a> {
     remaining_call_count: usize,
     /// Whether it then stops responding, or else breaks off in the middle of its output.
     fails_silently: bool,
+    /// Whether it instead fails only its tasks, and has recovered its health at each restart.
+    fails_tasks: bool,
     run_count: usize,
     local_input_count: usize,
     /// The calls that would have to load their columns.
@@ -79,6 +81,9 @@ impl SimulatedCluster<'_> {
         work: Work,
     ) -> std::result::Result<Vec<FragmentOutput>, CallError> {
         self.remaining_call_count = self.remaining_call_count.saturating_sub(1);
+        if self.fails_tasks && node == FAILING_NODE && work.shards.is_empty() {
+            return Err(CallError::Node(create_failure()));
+        }
         let Work {
             mut fragment,
             shards,
@@ -120,6 +125,9 @@ impl Cluster for SimulatedCluster<'_> {
     fn start_run(&mut self) -> Topology {
         self.run_count += 1;
         self.stores.clear();
+        if self.fails_tasks {
+            self.health = Default::default();
+        }
         let list_followers = |shard| {
             (shard..shard + NODE_COUNT)
                 .map(|node| node % NODE_COUNT)
@@ -210,6 +218,15 @@ impl Cluster for SimulatedCluster<'_> {
 
 #[test]
 fn random_trees_match_the_reference_under_every_strategy_while_a_node_fails() {
+    check_random_trees(false);
+}
+
+#[test]
+fn restart_avoids_the_node_of_a_failed_task_after_its_penalty_has_expired() {
+    check_random_trees(true);
+}
+
+fn check_random_trees(fails_tasks: bool) {
     let (seed_count, mut restart_count, mut local_input_count) = (600, 0, 0);
     for seed in 0..seed_count {
         let mut generator = StagedGenerator::new(seed);
@@ -225,7 +242,11 @@ fn random_trees_match_the_reference_under_every_strategy_while_a_node_fails() {
                 Strategy::Adaptive,
                 Strategy::LocalBuilds,
             ]),
-            remaining_call_count: generator.choose(&[0, 2, 4, 5, 7, 10, 20]),
+            remaining_call_count: match fails_tasks {
+                true => usize::MAX,
+                false => generator.choose(&[0, 2, 4, 5, 7, 10, 20]),
+            },
+            fails_tasks,
             fails_silently: generator.choose(&[false, true]),
             copy_count: generator.choose(&[1, 2, NODE_COUNT, NODE_COUNT, usize::MAX, usize::MAX]),
             tables: &generator.tables,
@@ -250,7 +271,7 @@ fn random_trees_match_the_reference_under_every_strategy_while_a_node_fails() {
         assert_eq!(result.err(), None, "seed {seed}");
         assert!(cluster.events.is_empty(), "seed {seed} left a call running");
         assert!(
-            cluster.missing_copy_count == 0 || cluster.has_failed(FAILING_NODE),
+            cluster.missing_copy_count == 0 || cluster.has_failed(FAILING_NODE) || fails_tasks,
             "seed {seed}"
         );
         let expected = interpret_plan(&plan, &generator.rows).unwrap();

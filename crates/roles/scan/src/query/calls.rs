@@ -225,6 +225,6 @@ fn report_failure(peer: &Peer, error: &NetError) -> CallError {
     if let NetError::TooLarge { .. } = error {
         return CallError::Query(ScanError::Refused(message));
     }
-    peer.health.record_failure();
+    peer.record_call_failure();
     CallError::Node(ScanError::Unavailable(message))
 }

@@ -1,10 +1,13 @@
 //! What a node reports of itself, and when it leaves queries to other nodes.
 
+use std::time::Instant;
+
 use lakeshared_config::Role;
 use lakeshared_engine::PoolLoad;
 use lakeshared_plan::ScanError;
 
 use super::QueryServer;
+use super::peer::Peer;
 
 /// A node declines queries while its cores are this many times slower than those of most others.
 pub(super) const MAX_RELATIVE_SLOWDOWN: f32 = 2.0;
@@ -52,22 +55,28 @@ impl QueryServer {
 
     /// Tells whether a fragment failed with `error` because this node is cut off from storage.
     pub(super) fn is_storage_error(&self, error: &ScanError) -> bool {
-        matches!(error, ScanError::Unavailable(_))
-            && self.storage_probe.find_problem(None).is_some()
+        error.is_storage_outage()
+            || matches!(error, ScanError::Unavailable(_))
+                && self.storage_probe.find_problem(None).is_some()
     }
 
-    pub(super) fn is_connectivity_error(&self, error: &ScanError) -> bool {
-        matches!(error, ScanError::Unavailable(_)) && self.find_connectivity_problem().is_some()
+    /// Tells whether the query that began at `start_time` failed with `error` while this node was cut
+    /// off from others. A link can return before the query has unwound.
+    pub(super) fn is_connectivity_error(&self, error: &ScanError, start_time: Instant) -> bool {
+        let is_unreachable = |peer: &Peer| peer.is_silent() || peer.has_failed_since(start_time);
+        self.is_storage_error(error)
+            || matches!(error, ScanError::Unavailable(_))
+                && self.find_peer_problem(is_unreachable).is_some()
     }
 
     pub(super) fn find_connectivity_problem(&self) -> Option<String> {
-        (self.storage_probe.find_problem(None)).or_else(|| self.find_peer_problem())
+        (self.storage_probe.find_problem(None)).or_else(|| self.find_peer_problem(Peer::is_silent))
     }
 
-    fn find_peer_problem(&self) -> Option<String> {
+    fn find_peer_problem(&self, is_unreachable: impl Fn(&Peer) -> bool) -> Option<String> {
         let placement = self.node.config.get_placement();
         let mut silent_peers = self.peers.list_idle_peers(&placement);
-        silent_peers.retain(|peer| peer.is_silent());
+        silent_peers.retain(|peer| is_unreachable(peer));
         if silent_peers.is_empty() {
             return None;
         }

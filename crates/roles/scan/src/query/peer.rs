@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Instant;
 
 use lakeshared_config::{NodeConfig, NodeContext, Placement, Role};
 use lakeshared_engine::PoolLoad;
@@ -45,6 +46,8 @@ pub struct Peer {
     cursor_fraction: Mutex<f64>,
     /// A task polls the load while this is above 0.
     remaining_poll_count: AtomicU32,
+    /// When a call of a query last lost its connection, or could not open one.
+    call_failure_time: Mutex<Option<Instant>>,
 }
 
 impl PeerPool {
@@ -109,6 +112,7 @@ impl Peer {
             load: Mutex::default(),
             cursor_fraction: Mutex::default(),
             remaining_poll_count: AtomicU32::new(0),
+            call_failure_time: Mutex::default(),
         }
     }
 
@@ -121,6 +125,15 @@ impl Peer {
             Some(client) => client.get_silence() > MAX_SILENCE,
             None => self.health.is_avoided(),
         }
+    }
+
+    pub fn record_call_failure(&self) {
+        self.health.record_failure();
+        *self.call_failure_time.lock() = Some(Instant::now());
+    }
+
+    pub fn has_failed_since(&self, start_time: Instant) -> bool {
+        *self.call_failure_time.lock() >= Some(start_time)
     }
 
     pub async fn start_call(&self, message: &PeerMessage) -> Result<Call, NetError> {

@@ -8,7 +8,7 @@
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lakeshared_engine::coordinate_query;
 use lakeshared_net::{Connection, NetError, Receiver, Sender};
@@ -201,11 +201,14 @@ impl Session {
             }
             ScanRequest::Execute(query) | ScanRequest::Offer(query) => {
                 self.output.lock().is_query_running = true;
+                let start_time = Instant::now();
                 match self.run_query(&query) {
                     ScanResponse::Failed(error) if self.server.is_disk_error(&error) => {
                         self.output.lock().sender.close()
                     }
-                    ScanResponse::Failed(error) if self.server.is_connectivity_error(&error) => {
+                    ScanResponse::Failed(error)
+                        if self.server.is_connectivity_error(&error, start_time) =>
+                    {
                         self.send_last_response(&ScanResponse::Isolated(error))
                     }
                     response => self.send_last_response(&response),

@@ -310,11 +310,7 @@ impl<'q> Lookup<'q> {
         self.access.has_run_plans.set(true);
         self.miss_reason = Some(match result {
             // A state can read TOAST values that the query does not. Other outages would also fail the scan.
-            Err(ScanError::Unavailable(reason))
-                if reason.contains(ScanError::STORAGE_OUTAGE_REASON) =>
-            {
-                reason
-            }
+            Err(error) if error.is_storage_outage() => error.to_string(),
             Ok(_) | Err(ScanError::Cancelled | ScanError::Unavailable(_)) => {
                 return result.map(Some);
             }

@@ -220,7 +220,13 @@ impl<'s, 'a> StageCalls<'s, 'a> {
             Err(CallError::Node(error)) if !has_output && self.kind != StageKind::Tasks => {
                 self.schedule.fail_call(call_id, &error);
             }
-            Err(CallError::Node(error) | CallError::LostInput(error)) => {
+            Err(CallError::Node(error)) => {
+                let node_name = dispatcher.topology.node_names[attempt.node].clone();
+                dispatcher.failed_node_names.push(node_name);
+                dispatcher.has_lost_rows = true;
+                return Err(error);
+            }
+            Err(CallError::LostInput(error)) => {
                 dispatcher.has_lost_rows = true;
                 return Err(error);
             }

@@ -38,8 +38,9 @@ pub fn coordinate_query(
     sink: &mut dyn FnMut(ResultBatch) -> Result<()>,
 ) -> Result<ScanStatistics> {
     let (mut restart_count, mut uses_cache) = (0, true);
+    let mut failed_node_names = Vec::new();
     loop {
-        let mut dispatcher = Dispatcher::new(cluster, context);
+        let mut dispatcher = Dispatcher::new(cluster, context, &mut failed_node_names);
         dispatcher.cache.take_if(|_| !uses_cache);
         let mut has_sent_rows = false;
         let result = execute_query(plan, &mut dispatcher, context, &mut |batch| {
@@ -83,10 +84,17 @@ struct Dispatcher<'a> {
     local_builds: Vec<(Fragment, Vec<Option<ChunkAddress>>)>,
     /// Whether the run failed because of one node, in a way that a new run can avoid.
     has_lost_rows: bool,
+    /// The nodes whose calls have ended a run. Their penalty can expire before the next run reaches
+    /// the same stage.
+    failed_node_names: &'a mut Vec<String>,
 }
 
 impl<'a> Dispatcher<'a> {
-    fn new(cluster: &'a mut dyn Cluster, context: &'a ExecutionContext) -> Dispatcher<'a> {
+    fn new(
+        cluster: &'a mut dyn Cluster,
+        context: &'a ExecutionContext,
+        failed_node_names: &'a mut Vec<String>,
+    ) -> Dispatcher<'a> {
         let mut topology = cluster.start_run();
         let local_node = topology.local_node;
         let has_copy =
@@ -103,11 +111,12 @@ impl<'a> Dispatcher<'a> {
             next_call_id: 0,
             local_builds: Vec::new(),
             has_lost_rows: false,
+            failed_node_names,
         }
     }
 
     fn create_router(&self) -> Router<'_> {
-        Router::new(&self.topology, self.cluster)
+        Router::new(&self.topology, self.cluster, self.failed_node_names)
     }
 
     /// Runs `fragment` on `shards`, with up to `node_count` nodes unless one fails.

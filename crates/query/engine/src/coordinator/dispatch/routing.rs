@@ -63,9 +63,15 @@ pub struct Router<'a> {
 }
 
 impl<'a> Router<'a> {
-    pub fn new(topology: &'a Topology, cluster: &dyn Cluster) -> Router<'a> {
+    pub fn new(
+        topology: &'a Topology,
+        cluster: &dyn Cluster,
+        failed_node_names: &[String],
+    ) -> Router<'a> {
         let rate_node = |node| {
-            let is_avoided = cluster.get_health(node).is_avoided() || cluster.is_silent(node);
+            let is_avoided = cluster.get_health(node).is_avoided()
+                || cluster.is_silent(node)
+                || failed_node_names.contains(&topology.node_names[node]);
             (is_avoided, compute_cost(cluster.get_load(node)))
         };
         let costs = (0..topology.node_names.len()).map(rate_node).collect();
