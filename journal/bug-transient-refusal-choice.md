@@ -29,7 +29,11 @@ While writing the last fix, a developer (a model) found two cases without any fa
 - It identifies a choice by table and operator, so an unrelated top-N can still take the row path.
 - Transient refusals are told apart by their text, which `d61702b` also sends, and name their table. They are repeated for the rest of the statement, so they act as permanent ones.
 - The limit of local inputs is such a refusal again. So a role with `lakeshared.scan_memory_limit` gets the row path there, as in `d61702b`.
-- A plan node whose choice scan nodes have made asks them again for each rescan.
+- A scan with a choice selects its path again for each rescan with other parameters. It used to stay on pages if its first start was refused, so a second copy of a correlated subquery differed.
+  Only a local input that exceeded its limit is remembered, until its own parameters change.
+- The leader of a parallel plan copies its changed blocks and its list of created or rewritten tables to dynamic shared memory. A worker's functions then use scan nodes where the leader's do.
+- A refusal also covers the scan's other partitions and `UNION ALL` branches, if a window or a group key lets another reference prune the refused one, or if the scan has run-time constants.
+  An independent tester (a model) of the first fix had rewritten one partition: a pruned reference to a window view stayed on scan nodes, and an unpruned one read pages for all partitions.
 
 | Rejected option | Reason |
 |---|---|
@@ -40,16 +44,13 @@ While writing the last fix, a developer (a model) found two cases without any fa
 | Wait for the Parquet image | It covers one case, and a query could wait for `storage.flush_interval` |
 | In a parallel plan of a transaction that writes, the leader's stable functions also read pages | Built. An independent tester (a model) showed that such a function then contradicted a view, and that 49 calls took 1.27 s instead of 0.07 s |
 | Hash the tables into 127 entries, and include pruned partitions | Built. The same tester showed `58000` after `VACUUM FULL` of an unrelated table or partition |
+| A refusal covers all partitions of every scan | The top rows of one partition would fail a later top-N of the whole table, which is another choice |
+| Start no workers in a transaction that writes, if the plan has a user-defined function | Each such `CREATE TABLE AS` would lose its parallelism |
 | One log for each transaction and LSN | In `REPEATABLE READ`, an outage would fail every later statement that repeats a choice |
 | Identify the statement in its snapshot's `whenTaken` | Readers use that field, and `SnapshotData` must keep its layout |
 
-**Open.** A rescan stays on pages if scan nodes have made no choice for its plan node, so another plan node for the same correlated subquery can differ. Asking again for each rescan would multiply the
-time of a subquery that is always refused. A stable function in a parallel worker of a transaction that writes can still differ from the leader. That worker would need the leader's changed blocks.
-
 **Cost.** A statement fails with `53000` or `58000` if a failure separates two choices that can be the same. That now includes transient refusals and the input of an `UPDATE`, which took the row path.
-Choices are told apart only by table and first sort column, and a window or an operator in PostgreSQL matches any choice in its tables. Each refused rescan costs a request.
+Choices are told apart only by table and first sort column, and a window or an operator in PostgreSQL matches any choice in its tables. Each refused rescan of a choice costs a request, also if all values are refused.
+A parallel plan in a transaction that writes costs one more shared memory segment. Neither was measured.
 
-**Test.** `tests/test_scan_choice_scope.py` and `tests/test_scan_refusals.py`. Both open cases are expected failures. No test covers the refusals of an old snapshot, a dropped table or a TOAST value.
-
-**Open for partitions.** An independent tester (a model) of the fix rewrote one partition. A reference to a window view that prunes it stayed on scan nodes, and an unpruned one read pages for all partitions, so they
-disagreed about another partition. `record_row_path` marks only the refused partition; marking all unpruned partitions of its table is untried. The expected failure is `test_rewritten_partition_changes_no_choice_in_another_partition`.
+**Test.** `tests/test_scan_choice_scope.py` and `tests/test_scan_refusals.py`. No test covers the refusals of an old snapshot, a dropped table or a TOAST value.

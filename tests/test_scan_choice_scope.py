@@ -222,11 +222,40 @@ def test_a_function_in_the_leader_of_a_writing_transaction_makes_the_choice_of_a
     analyst.execute("ROLLBACK")
 
 
-@pytest.mark.xfail(strict=False, reason="such a worker reads only pages")
-def test_a_parallel_worker_of_a_writing_transaction_makes_the_choice_of_its_leader(analyst):
-    analyst.execute(f"{PARALLEL_SETTINGS_SQL}; BEGIN; INSERT INTO audits VALUES (1)")
+@pytest.mark.parametrize(
+    "write_sql",
+    [
+        "INSERT INTO audits VALUES (1)",
+        "UPDATE loans SET due_day = 0 WHERE id IN (99, 999); DELETE FROM loans WHERE id = 1",
+        "SAVEPOINT first; DELETE FROM loans WHERE id = 1; ROLLBACK TO first",
+        "TRUNCATE loans; SAVEPOINT first; INSERT INTO loans VALUES (7, '', 1, 0)",
+        "ALTER TABLE loans ADD note text; DROP TABLE audits; DELETE FROM loans WHERE id = 1",
+    ],
+    ids=["other_table", "same_table", "rollback", "truncation", "ddl"],
+)
+def test_a_parallel_worker_of_a_writing_transaction_makes_the_choice_of_its_leader(
+    analyst, write_sql
+):
+    analyst.execute(f"{PARALLEL_SETTINGS_SQL}; BEGIN; {write_sql}")
     first_hash, last_hash = analyst.execute(f"SELECT hash_batch(1), {WORKER_SQL}").fetchone()
     assert first_hash == last_hash
+    analyst.execute("ROLLBACK")
+
+
+def test_create_table_as_stores_one_choice_of_a_leader_and_its_worker(analyst):
+    analyst.execute(f"{PARALLEL_SETTINGS_SQL}; BEGIN")
+    analyst.execute(f"CREATE TABLE hashes (leader, worker) AS SELECT hash_batch(1), {WORKER_SQL}")
+    assert analyst.execute("SELECT leader = worker FROM hashes").fetchone() == (True,)
+    analyst.execute("ROLLBACK")
+
+
+def test_a_parallel_worker_scans_the_tables_that_its_leader_has_created_or_rewritten(analyst):
+    analyst.execute(f"""{PARALLEL_SETTINGS_SQL}; BEGIN; TRUNCATE audits;
+        INSERT INTO audits VALUES (1), (2), (2); CREATE TABLE notes AS SELECT 2 AS id; ANALYZE notes;
+        CREATE FUNCTION count_matches(int) RETURNS bigint STABLE PARALLEL SAFE COST 9999
+            SET lakeshared.columnar = require LANGUAGE plpgsql AS 'BEGIN
+                RETURN (SELECT count(*) FROM loans JOIN audits USING (id) JOIN notes USING (id)); END'""")
+    assert analyst.execute("SELECT count_matches(id) FROM steps WHERE id = 1").fetchall() == [(2,)]
     analyst.execute("ROLLBACK")
 
 
@@ -263,13 +292,38 @@ def test_a_rescan_between_both_paths_uses_no_outdated_hashed_subplan(analyst):
     assert rows == analyst.execute(sql).fetchall()
 
 
-@pytest.mark.xfail(reason="a scan whose first start is refused stays on the row path")
 def test_two_scans_make_the_same_choice_after_a_refusal_of_other_values(analyst):
     sql = """SELECT number, (SELECT sum(id) FROM (SELECT id FROM loans WHERE region = 1
             AND length(repeat(name, number * (id = 7)::int * 2200000)) >= 0
             ORDER BY due_day LIMIT 22000) first_loans) FROM unnest(ARRAY[{}]) number"""
     rows = analyst.execute(f"{sql.format('1, 0')} UNION ALL {sql.format('0')}").fetchall()
     assert rows[1] == rows[2]
+
+
+def test_two_scans_make_the_same_choice_after_an_oversized_local_input(analyst):
+    analyst.execute("SET lakeshared.max_local_input_rows = 100")
+    sql = """SELECT (SELECT sum(id) FROM (SELECT id FROM loans
+                JOIN unnest(array_fill(1, ARRAY[number])) WITH ORDINALITY days (item, due_day)
+                USING (due_day)
+            WHERE region = 1 ORDER BY id % 7 LIMIT 22000) first_loans)
+        FROM unnest(ARRAY[{}]) number"""
+    sql = f"{sql.format('200, 49')} UNION ALL {sql.format('49')}"
+    assert "max_local_input_rows" in str(list_columnar_scans(analyst, sql))
+    rows = analyst.execute(sql).fetchall()
+    assert rows[1] == rows[2]
+
+
+def test_a_rescan_reads_no_unchanged_oversized_local_input_again(analyst):
+    analyst.execute("SET lakeshared.max_local_input_rows = 100")
+    sql = """SELECT (SELECT avg(id::float8) FROM loans
+            JOIN unnest(ARRAY(SELECT generate_series(0, 199))) days (due_day)
+            USING (due_day) WHERE id % 10 = number)
+        FROM generate_series(0, 9) number"""
+    scan = list_columnar_scans(analyst, sql)[0]
+    assert "max_local_input_rows" in scan["Row Path Reason"]
+    [local_input] = [plan for plan in scan["Plans"] if plan["Node Type"] == "Function Scan"]
+    # The smaller scan in the row path also reads it once.
+    assert (scan["Actual Loops"], local_input["Actual Loops"]) == (10, 2)
 
 
 @pytest.mark.parametrize(

@@ -1,12 +1,13 @@
 """A transient refusal or failure of a scan node changes no choice among ties within a statement."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager
 
 import pytest
 from psycopg import errors
 
 from harness.cluster import wait_until
+from harness.differential.compare import list_columnar_scans
 from harness.writer import wait_for_wait_event
 
 # A scan node reserves four times the size of a local input, out of scan.total_query_memory_mib.
@@ -106,6 +107,16 @@ def test_local_input_limit_selects_the_row_path(start_cluster, settings_sql, sql
         assert analyst.execute(sql).fetchall() == [(5,)]
 
 
+@contextmanager
+def block_images(cluster):
+    """Storage images a rewritten table within a second, whatever its `flush_interval` is."""
+    cluster.set_store_faults(block_uploads=True)
+    try:
+        yield
+    finally:
+        cluster.set_store_faults()
+
+
 def test_rewritten_table_in_a_join_leaves_the_choice_in_another_table_on_scan_nodes(start_cluster):
     cluster = start_cluster("--scan-nodes=1", "--config=storage.flush_interval=1h")
     cluster.query("""CREATE TABLE loans AS SELECT id, id % 2 AS region, id / 2 % 50 AS due_day
@@ -127,8 +138,8 @@ def test_error_of_require_names_the_cause_of_a_transient_refusal(start_cluster):
     cluster = start_cluster("--scan-nodes=1", "--config=storage.flush_interval=1h")
     cluster.query("CREATE TABLE loans AS SELECT generate_series(1, 10000) AS id; ANALYZE")
     cluster.flush(image_all_stripes=True)
-    cluster.query("VACUUM FULL loans")
-    with cluster.connect(columnar="require") as analyst:
+    with block_images(cluster), cluster.connect(columnar="require") as analyst:
+        cluster.query("VACUUM FULL loans")
         for sql in ["SELECT id FROM loans", "SELECT array_agg(id) FROM loans", EARLIEST_ID_SQL]:
             with pytest.raises(errors.FeatureNotSupported, match=r"\(relation \d+/"):
                 analyst.execute(sql)
@@ -196,20 +207,51 @@ def test_cursor_changes_no_choice_after_the_loss_of_its_scan_node(start_cluster)
             analyst.execute("FETCH sums")
 
 
-@pytest.mark.xfail(strict=False, reason="only the refused partition is recorded as read on pages")
-def test_rewritten_partition_changes_no_choice_in_another_partition(start_cluster):
-    cluster = start_cluster("--scan-nodes=1", "--config=storage.flush_interval=1h")
+@pytest.fixture(scope="module")
+def rewritten_cluster(start_module_cluster):
+    cluster = start_module_cluster("--scan-nodes=1")
     cluster.query("""CREATE TABLE loans (id int, day int, amount int) PARTITION BY LIST (day);
-        CREATE TABLE loans_0 PARTITION OF loans FOR VALUES IN (0);
-        CREATE TABLE loans_1 PARTITION OF loans FOR VALUES IN (1);
-        INSERT INTO loans SELECT id, id % 2, id / 2 % 50 FROM generate_series(900000, 1, -1) id;
-        ANALYZE loans;
-        CREATE VIEW ranked AS
-            SELECT day, id, row_number() OVER (PARTITION BY day ORDER BY amount) FROM loans""")
+        CREATE TABLE loans_0 PARTITION OF loans (CHECK (day = 0)) FOR VALUES IN (0);
+        CREATE TABLE loans_1 PARTITION OF loans (CHECK (day = 1)) FOR VALUES IN (1);
+        INSERT INTO loans SELECT id, id % 2, id / 2 % 50 FROM generate_series(200000, 1, -1) id;
+        ANALYZE loans""")
     cluster.flush(image_all_stripes=True)
-    cluster.query("VACUUM FULL loans_1")
-    with suppress(errors.SystemError):
-        [(pruned_sum, unpruned_sum)] = cluster.query("""SELECT
-            (SELECT sum(id) FROM ranked WHERE day = 0 AND row_number <= 100),
-            (SELECT sum(id) FILTER (WHERE day = 0) FROM ranked WHERE row_number <= 100)""")
-        assert pruned_sum == unpruned_sum
+    with block_images(cluster):
+        cluster.query("VACUUM FULL loans_1")
+        yield cluster
+
+
+@pytest.mark.parametrize("source_sql", ["loans", "(TABLE loans_0 UNION ALL TABLE loans_1) loans"])
+@pytest.mark.parametrize(
+    "view_sql",
+    [
+        "SELECT day, row_number() OVER (PARTITION BY day ORDER BY amount) * id AS value FROM {}",
+        "SELECT day, sum(1 / id::float8) AS value FROM {} GROUP BY day",
+    ],
+    ids=["window", "float_sum"],
+)
+def test_rewritten_partition_changes_no_choice_in_another_partition(
+    rewritten_cluster, source_sql, view_sql
+):
+    view_sql = view_sql.format(source_sql)
+    pruned_sql = f"(SELECT max(value) FROM ({view_sql}) choices WHERE day = 0)"
+    unpruned_sql = f"(SELECT max(value) FILTER (WHERE day = 0) FROM ({view_sql}) choices)"
+    with rewritten_cluster.connect(columnar="prefer") as analyst:
+        with pytest.raises(errors.SystemError, match="not yet written as Parquet"):
+            analyst.execute(f"SELECT {pruned_sql}, {unpruned_sql}")
+        scans = list_columnar_scans(analyst, f"SELECT {unpruned_sql}, {pruned_sql}")
+        assert scans and all("Row Path Reason" in scan for scan in scans)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "(SELECT amount FROM loans WHERE {} ORDER BY amount DESC LIMIT 1)",
+        "(SELECT avg(amount::float8) * 2 FROM loans WHERE {})",
+    ],
+    ids=["top_n", "float_average"],
+)
+def test_rewritten_partition_fails_no_choice_among_all_partitions(rewritten_cluster, sql):
+    with rewritten_cluster.connect(columnar="prefer") as analyst:
+        row = analyst.execute(f"SELECT {sql.format('day = 0')}, {sql.format('true')}").fetchone()
+        assert row == (49, 49)

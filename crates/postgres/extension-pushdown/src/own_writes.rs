@@ -15,6 +15,7 @@ use lakeshared_types::Datum;
 use pgrx::PgMemoryContexts;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, BlockNumber, HeapTupleData, Oid, SnapshotData};
+use serde::{Deserialize, Serialize};
 
 use crate::executor::MAX_LOCAL_BYTE_COUNT;
 use crate::nodes::{Pointer, insert_unique};
@@ -23,7 +24,7 @@ use crate::translate::{Unsupported, build_filter, copy_constant, open_locked_rel
 /// It bounds the memory for one table. No plan has room for as many rows.
 const MAX_RECORDED_BLOCK_COUNT: usize = 1 << 22;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct TableChanges {
     /// The inserted and the deleted row versions, also of subtransactions that have rolled back.
     row_count: usize,
@@ -33,7 +34,23 @@ struct TableChanges {
     snapshot_lsn: u64,
 }
 
+/// How the transaction has replaced the storage of a table.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum NewStorage {
+    Created,
+    TruncatedOrRewritten,
+}
+
+/// What a parallel worker needs from its leader. The keys are the OIDs of tables.
+#[derive(Serialize, Deserialize)]
+pub struct TransactionWrites {
+    changes: BTreeMap<u32, TableChanges>,
+    new_storage: BTreeMap<u32, NewStorage>,
+}
+
 thread_local! {
+    /// The relation cache of a parallel worker lacks this information.
+    static LEADER_NEW_STORAGE: RefCell<BTreeMap<u32, NewStorage>> = RefCell::default();
     /// The full ID of the last transaction that changed a table, and its changes.
     static CHANGES: RefCell<(u64, BTreeMap<u32, TableChanges>)> = const { RefCell::new((0, BTreeMap::new())) };
 }
@@ -129,7 +146,63 @@ pub fn list_changed_blocks(relation: &PgRelation) -> Option<Vec<BlockNumber>> {
 
 /// Returns whether the transaction has created, truncated or rewritten `relation`.
 pub fn has_new_storage(relation: &PgRelation) -> bool {
-    relation.rd_createSubid != 0 || relation.rd_firstRelfilelocatorSubid != 0
+    find_new_storage(relation).is_some()
+}
+
+pub fn is_created_by_transaction(relation: &PgRelation) -> bool {
+    find_new_storage(relation) == Some(NewStorage::Created)
+}
+
+fn find_new_storage(relation: &pg_sys::RelationData) -> Option<NewStorage> {
+    match (
+        relation.rd_createSubid,
+        relation.rd_firstRelfilelocatorSubid,
+    ) {
+        (0, 0) => {
+            LEADER_NEW_STORAGE.with_borrow(|tables| tables.get(&relation.rd_id.to_u32()).copied())
+        }
+        (0, _) => Some(NewStorage::TruncatedOrRewritten),
+        _ => Some(NewStorage::Created),
+    }
+}
+
+/// The transaction has an `AccessExclusiveLock` on each of these relations.
+fn list_new_storage() -> BTreeMap<u32, NewStorage> {
+    let mut tables = BTreeMap::new();
+    // SAFETY: The array has `lock_count` elements. Each relation is locked, and is null if it was dropped.
+    unsafe {
+        if pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK == 0 {
+            return tables;
+        }
+        let (own_xid, mut lock_count) = (pg_sys::GetTopTransactionIdIfAny(), 0);
+        let locks = pg_sys::GetRunningTransactionLocks(&mut lock_count);
+        for lock in std::slice::from_raw_parts(locks, lock_count as usize) {
+            if lock.xid == own_xid
+                && let Some(relation) = pg_sys::RelationIdGetRelation(lock.relOid).as_mut()
+            {
+                tables.extend(find_new_storage(relation).map(|kind| (lock.relOid.to_u32(), kind)));
+                pg_sys::RelationClose(relation);
+            }
+        }
+        pg_sys::pfree(locks.cast());
+    }
+    tables
+}
+
+pub fn export_writes() -> TransactionWrites {
+    let changes = CHANGES.with_borrow(|(transaction_id, tables)| {
+        (*transaction_id == GetTopFullTransactionIdIfAny().value).then(|| tables.clone())
+    });
+    TransactionWrites {
+        changes: changes.unwrap_or_default(),
+        new_storage: list_new_storage(),
+    }
+}
+
+/// Only a parallel worker may call it.
+pub fn import_writes(writes: TransactionWrites) {
+    CHANGES.set((GetTopFullTransactionIdIfAny().value, writes.changes));
+    LEADER_NEW_STORAGE.set(writes.new_storage);
 }
 
 pub fn count_blocks(relation: &PgRelation) -> BlockNumber {

@@ -18,6 +18,7 @@ use pgrx::pg_sys::{self, AttrNumber, Oid, SnapshotData, TransactionId};
 use super::duplicate_keys::may_see_duplicate_key;
 use crate::fragment::Fragment;
 use crate::nodes::{Pointer, get_relation_name};
+use crate::own_writes::is_created_by_transaction;
 use crate::source::{Input, TableSource, UniqueIndex, list_column_types};
 use crate::translate::open_locked_relation;
 
@@ -65,7 +66,7 @@ pub fn check_catalog_facts(
         )?;
         check_partitions(table, Some(snapshot))?;
         // No other transaction has written to a table that this one has created.
-        let is_created = |&oid: &Oid| open_locked_relation(oid).rd_createSubid != 0;
+        let is_created = |&oid: &Oid| is_created_by_transaction(&open_locked_relation(oid));
         let needs_check = uses_constraints && !table.leaf_oids.iter().all(is_created);
         for index in table.unique_indexes.iter().filter(|_| uses_constraints) {
             if needs_check {

@@ -26,8 +26,27 @@ struct Subplan {
 pub struct LocalInputs {
     /// The subplans that have not run for the current scan.
     pending_subplans: Vec<Subplan>,
+    started_subplans: Vec<(i32, Pointer<PlanState>)>,
     pub rows: Rc<LocalRows>,
     byte_count: usize,
+}
+
+/// The subplans that have exceeded a limit together. They would do so again for the same parameters.
+#[derive(Default)]
+pub struct OversizedInputs(Vec<(i32, Pointer<PlanState>)>);
+
+impl OversizedInputs {
+    /// # Safety
+    /// `changed_parameters` must be null or a valid set.
+    pub unsafe fn apply_changed_parameters(&mut self, changed_parameters: *mut pg_sys::Bitmapset) {
+        // SAFETY: Each subplan is initialized.
+        let is_changed = |(_, state): &(i32, Pointer<PlanState>)| unsafe {
+            pg_sys::bms_overlap((*state.read().plan).extParam, changed_parameters)
+        };
+        if self.0.iter().any(is_changed) {
+            self.0.clear();
+        }
+    }
 }
 
 pub fn get_subplan_state(executor: Pointer<EState>, plan_id: i32) -> Pointer<PlanState> {
@@ -74,13 +93,24 @@ impl LocalInputs {
     ///
     /// # Safety
     /// The caller must follow the rules of [`crate::unguarded`].
-    pub unsafe fn run_subplans(&mut self) -> bool {
-        while let Some(&Subplan { state, .. }) = self.pending_subplans.last() {
+    pub unsafe fn run_subplans(&mut self, oversized_inputs: &mut OversizedInputs) -> bool {
+        let is_pending =
+            |&(id, _): &(i32, _)| self.pending_subplans.iter().any(|plan| plan.id == id);
+        if !oversized_inputs.0.is_empty() && oversized_inputs.0.iter().all(is_pending) {
+            return false;
+        }
+        while let Some(&Subplan { id, state, .. }) = self.pending_subplans.last() {
+            self.started_subplans.push((id, state));
             // SAFETY: The subplan is initialized, and the caller guarantees the absence of destructors.
             unsafe {
                 unguarded::ExecReScan(state.as_ptr());
                 while let Some(slot) = fetch_next_row(state) {
                     if !run_guarded(|| self.add_row(slot)) {
+                        // The limit of rows applies to each input, and that of bytes to their sum.
+                        oversized_inputs.0 = match self.byte_count > MAX_LOCAL_BYTE_COUNT {
+                            true => self.started_subplans.clone(),
+                            false => vec![(id, state)],
+                        };
                         return false;
                     }
                 }

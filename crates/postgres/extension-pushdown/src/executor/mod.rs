@@ -9,6 +9,7 @@ mod duplicate_keys;
 mod explain;
 mod hidden_rows;
 mod join_guards;
+mod leader_writes;
 mod local_input;
 mod packed_values;
 mod partial_reads;

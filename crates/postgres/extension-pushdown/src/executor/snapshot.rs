@@ -7,6 +7,8 @@ use lakeshared_types::Lsn;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, SnapshotData};
 
+use super::choices::find_writes_handle;
+use super::leader_writes::import_leader_writes;
 use crate::nodes::Pointer;
 use crate::own_writes::{estimate_sent_rows, has_new_storage};
 use crate::settings::{ColumnarMode, MAX_LOCAL_INPUT_ROW_COUNT, MODE};
@@ -17,27 +19,42 @@ use crate::translate::open_locked_relation;
 const CHANGED_ROW_COST_FACTOR: f64 = 5.0;
 
 /// The first estimate of the sent rows, by the snapshot's command ID and the table's OID.
-type SentRowCounts = BTreeMap<(pg_sys::CommandId, u32), f64>;
+pub type SentRowCounts = BTreeMap<(pg_sys::CommandId, u32), f64>;
 
 thread_local! {
     static SENT_ROW_COUNTS: RefCell<(pg_sys::LocalTransactionId, SentRowCounts)> = RefCell::default();
 }
 
-/// A statement's writes grow between its calls of a stable function, which sees none of them. All calls
-/// must use the same path, since pages can choose other rows than scan nodes.
-fn estimate_sent_rows_once(relation: &PgRelation, snapshot: Pointer<SnapshotData>) -> f64 {
+fn update_sent_row_counts<T>(update: impl FnOnce(&mut SentRowCounts) -> T) -> T {
     // SAFETY: A backend that runs a query has a process entry.
     let current_id = unsafe { (*pg_sys::MyProc).vxid.lxid };
-    let (key, row_count) = (
-        (snapshot.read().curcid, relation.oid().to_u32()),
-        estimate_sent_rows(relation),
-    );
     SENT_ROW_COUNTS.with_borrow_mut(|(transaction_id, counts)| {
         if std::mem::replace(transaction_id, current_id) != current_id {
             counts.clear();
         }
-        *counts.entry(key).or_insert(row_count)
+        update(counts)
     })
+}
+
+pub fn export_sent_row_counts(command_id: pg_sys::CommandId) -> SentRowCounts {
+    update_sent_row_counts(|counts| {
+        let entries = counts.range((command_id, 0)..=(command_id, u32::MAX));
+        entries.map(|(&key, &row_count)| (key, row_count)).collect()
+    })
+}
+
+pub fn import_sent_row_counts(leader_counts: SentRowCounts) {
+    update_sent_row_counts(|counts| *counts = leader_counts);
+}
+
+/// A statement's writes grow between its calls of a stable function, which sees none of them. All calls
+/// must use the same path, since pages can choose other rows than scan nodes.
+fn estimate_sent_rows_once(relation: &PgRelation, snapshot: Pointer<SnapshotData>) -> f64 {
+    let (key, row_count) = (
+        (snapshot.read().curcid, relation.oid().to_u32()),
+        estimate_sent_rows(relation),
+    );
+    update_sent_row_counts(|counts| *counts.entry(key).or_insert(row_count))
 }
 
 /// Returns the LSN at which scan nodes see exactly the rows of the tables that `snapshot` sees, except
@@ -60,12 +77,13 @@ pub fn get_scan_lsn(
     {
         return Err("the snapshot has no log position".to_owned());
     }
-    // A function in a parallel worker can run a query, but does not know the leader's changed blocks.
+    // Only the leader of a query shares its writes, not that of an index build.
     // SAFETY: Both read only the state of the process.
     if unsafe {
         pg_sys::ParallelWorkerNumber >= 0
             && pg_sys::GetTopTransactionIdIfAny() != pg_sys::InvalidTransactionId
-    } {
+    } && !find_writes_handle(Lsn(snapshot.read().lsn)).is_some_and(import_leader_writes)
+    {
         return Err("a parallel worker does not know this transaction's writes".to_owned());
     }
     let (mut changed_row_count, mut has_committed_table) = (0.0, false);

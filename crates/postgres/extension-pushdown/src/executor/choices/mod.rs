@@ -11,7 +11,9 @@ use std::collections::BTreeMap;
 
 use pgrx::pg_sys::Oid;
 
-pub use self::parallel::{install_shared_memory_hook, publish_log, retrieve_log};
+pub use self::parallel::{
+    find_writes_handle, install_shared_memory_hook, publish_log, retrieve_log,
+};
 pub use self::scope::{register_resumable_portal, register_started_portal, update_log};
 pub use self::signature::Signature;
 use self::signature::{OPERATOR_BITS, READ_BIT};
@@ -103,11 +105,8 @@ impl ChoiceLog {
     /// Returns false, and records nothing, if the row path could contradict scan nodes. It cannot if
     /// they have read none of the affected tables, since the failure then acts as a permanent one.
     pub fn record_row_path(&mut self, signature: &Signature, failure: &Failure) -> bool {
-        let list_affected_tables = || {
-            signature
-                .iter()
-                .filter(|&(oid, _)| failure.affects_table(oid))
-        };
+        let oids = signature.list_affected_tables(failure);
+        let list_affected_tables = || signature.iter().filter(|(oid, _)| oids.contains(oid));
         if self.shares_operator(|entry| entry.remote, signature)
             && list_affected_tables().any(|(oid, _)| self.get_entry(oid).remote != 0)
         {

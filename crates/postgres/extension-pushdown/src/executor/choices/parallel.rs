@@ -2,17 +2,18 @@
 
 use std::cell::UnsafeCell;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use lakeshared_extension_ffi::shared_memory::map_words;
 use lakeshared_types::Lsn;
-use pgrx::pg_sys::{self, QueryDesc, TimestampTz};
+use pgrx::pg_sys::{self, QueryDesc, TimestampTz, dsm_handle, dsm_segment};
 use pgrx::{check_for_interrupts, pg_guard};
 
 use super::scope::{get_local_log, get_snapshot_lsn};
 use super::{ChoiceLog, OVERFLOW_KEY, TableEntry};
 use crate::executor::get_statement_time;
+use crate::executor::leader_writes::create_writes_segment;
 use crate::nodes::Pointer;
 use crate::unguarded::run_guarded;
 
@@ -21,7 +22,16 @@ pub(super) struct SharedLog {
     is_locked: AtomicBool,
     /// The start time of the statement, and its LSN. It changes only while no worker exists.
     key: UnsafeCell<(TimestampTz, Lsn)>,
+    /// The handle of the segment with the transaction's writes, or 0.
+    writes_handle: AtomicU32,
     log: UnsafeCell<StoredLog>,
+}
+
+/// The run of a plan that can start workers.
+#[derive(Clone, Copy)]
+pub struct ParallelRun {
+    lsn: Lsn,
+    writes_segment: Option<Pointer<dsm_segment>>,
 }
 
 /// Only the used entries take physical memory.
@@ -107,6 +117,11 @@ pub(super) fn find_shared_log(lsn: Lsn) -> Option<&'static SharedLog> {
         .check_key(lsn)
 }
 
+/// Returns `None` unless the leader has shared its writes for a run at `lsn`.
+pub fn find_writes_handle(lsn: Lsn) -> Option<dsm_handle> {
+    Some(find_shared_log(lsn)?.writes_handle.load(Acquire)).filter(|&handle| handle != 0)
+}
+
 impl SharedLog {
     fn check_key(&self, lsn: Lsn) -> Option<&SharedLog> {
         // SAFETY: Only the leader changes the key, and not while it has workers.
@@ -128,31 +143,52 @@ impl SharedLog {
     }
 }
 
-/// Precedes a run of `execution`. If that can start workers, it returns the LSN for [`retrieve_log`].
+/// Precedes a run of `execution`. If that can start workers, it returns the argument of [`retrieve_log`].
 ///
 /// # Safety
 /// The executor must have started, and the caller must follow the rules of [`crate::unguarded`].
-pub unsafe fn publish_log(execution: Pointer<QueryDesc>) -> Option<Lsn> {
+pub unsafe fn publish_log(
+    execution: Pointer<QueryDesc>,
+    has_row_limit: bool,
+) -> Option<ParallelRun> {
     // SAFETY: The descriptor has a plan. Outside parallel mode, this backend has no workers.
     unsafe {
         if !(*execution.read().plannedstmt).parallelModeNeeded
+            || has_row_limit
             || run_guarded(|| pg_sys::IsInParallelMode())
         {
             return None;
         }
         let (lsn, shared_log) = (get_snapshot_lsn(execution)?, get_leader_log());
-        run_guarded(|| {
+        let writes_segment = run_guarded(|| {
             *shared_log.key.get() = (get_statement_time(), lsn);
             (*shared_log.log.get()).store_log(get_local_log(lsn).borrow().clone());
+            let segment = create_writes_segment(execution);
+            let handle = segment.map_or(0, |segment| pg_sys::dsm_segment_handle(segment.as_ptr()));
+            shared_log.writes_handle.store(handle, Release);
+            segment
         });
         // A process can have crashed with the lock.
         shared_log.is_locked.store(false, Release);
-        Some(lsn)
+        Some(ParallelRun {
+            lsn,
+            writes_segment,
+        })
     }
 }
 
-/// Follows the run of a parallel plan at `lsn`.
-pub fn retrieve_log(lsn: Lsn) {
+/// Follows the run of a parallel plan.
+pub fn retrieve_log(
+    ParallelRun {
+        lsn,
+        writes_segment,
+    }: ParallelRun,
+) {
+    if let Some(segment) = writes_segment {
+        get_leader_log().writes_handle.store(0, Release);
+        // SAFETY: This is the last use of the segment.
+        unsafe { pg_sys::dsm_detach(segment.as_ptr()) };
+    }
     let local_log = get_local_log(lsn);
     // A run outside parallel mode can contain another parallel plan.
     if let Some(shared_log) = get_leader_log().check_key(lsn) {

@@ -1,6 +1,6 @@
 //! Moves a scan to the row path after a transient failure, as far as [`crate::executor::choices`] allows.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use lakeshared_extension_pages::to_relation_id;
 use lakeshared_plan::{ScanError, is_relation_named, is_transient_refusal};
@@ -21,6 +21,12 @@ impl ColumnarScan {
         &self,
         update: impl FnOnce(&mut ChoiceLog, &Signature) -> T,
     ) -> Option<T> {
+        let (lsn, signature) = self.describe_choices()?;
+        Some(update_log(lsn, |log| update(log, &signature)))
+    }
+
+    /// Returns `None` like `update_choice_log`.
+    fn describe_choices(&self) -> Option<(Lsn, Signature)> {
         let mut signature = Signature::new(&self.fragment, self.is_order_visible);
         let lsn: Lsn = *self
             .lsn
@@ -34,17 +40,22 @@ impl ColumnarScan {
         for &oid in &self.replaced_table_oids {
             signature.remove_unidentified_operators(oid);
         }
-        Some(update_log(lsn, |log| update(log, &signature)))
+        Some((lsn, signature))
     }
 
     /// Returns false if the answer must be discarded, because a parallel worker has read pages since the request.
     pub(super) fn accept_remote_answer(&mut self) -> bool {
-        let is_recorded = self.update_choice_log(ChoiceLog::record_remote_answer);
-        self.has_remote_choice |= is_recorded == Some(true);
-        is_recorded != Some(false)
+        self.update_choice_log(ChoiceLog::record_remote_answer) != Some(false)
     }
 
-    /// Precedes a rescan, which can have the parameters of a start that scan nodes have answered.
+    /// Returns whether a rescan with other parameters must select its path again. Any plan node can
+    /// repeat its choice, so the path must not depend on the parameters of earlier starts.
+    pub(super) fn can_path_depend_on_parameters(&self) -> bool {
+        // A recheck of EvalPlanQual has its row path without a start.
+        self.start_count > 0 && self.describe_choices().is_some()
+    }
+
+    /// Precedes a rescan that selects its path again.
     ///
     /// The row path shares subplans with the node's expressions and local inputs. The first user of a
     /// hashed subplan clears its changed parameters, so each side gets all of its own marked again.
@@ -55,11 +66,12 @@ impl ColumnarScan {
             let subplans = read_list::<SubPlanState>(self.node.read().ss.ps.subPlan).into_iter();
             let inputs = self.fragment.source.list_local_inputs().into_iter();
             let plans = (subplans.map(|subplan| Pointer::new(subplan.read().planstate)))
-                .chain(inputs.map(|input| get_subplan_state(executor, input.plan_id.get())))
-                .chain([self.row_plan]);
+                .chain(inputs.map(|input| get_subplan_state(executor, input.plan_id.get())));
             for plan in plans {
                 pg_sys::UpdateChangedParamSet(plan.as_ptr(), (*plan.read().plan).extParam);
             }
+            // Its hash tables and local inputs stay valid if none of their parameters has ever changed.
+            pg_sys::UpdateChangedParamSet(self.row_plan.as_ptr(), self.varying_parameters);
         }
         self.earlier_row_path_reason = self.get_row_path_reason().map(str::to_owned);
         self.phase = Phase::NotStarted;
@@ -136,8 +148,11 @@ impl ColumnarScan {
     /// The row path has this scan's operators in PostgreSQL, where its smaller scans cannot identify
     /// them. It also contains the local inputs, whose operators are not this scan's.
     fn mark_replaced_tables(&self, failure: &Failure) {
-        let mut oids = self.list_leaf_oids();
+        let mut oids = HashSet::from_iter(self.list_leaf_oids());
         oids.retain(|&oid| failure.affects_table(oid));
+        if let Some((_, signature)) = self.describe_choices() {
+            oids.extend(signature.list_affected_tables(failure));
+        }
         // SAFETY: The node has an executor state.
         let executor = unsafe { Pointer::new(self.node.read().ss.ps.state) };
         for input in self.fragment.source.list_local_inputs() {
@@ -148,8 +163,9 @@ impl ColumnarScan {
             });
         }
         visit_scans(self.row_plan, false, &mut |scan| {
+            let siblings = Signature::new(&scan.fragment, false).list_siblings(&oids);
             let mut scan_oids = scan.list_leaf_oids();
-            scan_oids.retain(|oid| oids.contains(oid) && !scan.replaced_table_oids.contains(oid));
+            scan_oids.retain(|oid| siblings.contains(oid));
             scan.replaced_table_oids.extend(scan_oids);
         });
     }

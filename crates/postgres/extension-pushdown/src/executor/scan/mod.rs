@@ -5,14 +5,14 @@ mod fallback;
 mod request;
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ptr;
 
 use lakeshared_plan::ScanStatistics;
 use lakeshared_types::{Lsn, RelationId};
-use pgrx::PgTupleDesc;
 use pgrx::pg_sys::{CustomScanState, NodeTag, PlanState, TupleTableSlot};
 use pgrx::prelude::*;
+use pgrx::{PgMemoryContexts, PgTupleDesc};
 
 use self::request::{Attempts, Prerequisite};
 use super::activity::count_table_reads;
@@ -20,7 +20,7 @@ use super::catalog::{check_catalog_facts, get_catalog_version};
 use super::constants::RuntimeConstant;
 use super::hidden_rows::has_row_security;
 use super::join_guards::JoinGuards;
-use super::local_input::LocalInputs;
+use super::local_input::{LocalInputs, OversizedInputs};
 use super::partial_reads::ReadExtent;
 use super::row_order::EXEC_FLAG_CALLER_SNAPSHOT;
 use super::row_stream::RowStream;
@@ -38,7 +38,7 @@ enum Phase {
     NotStarted,
     Streaming(Box<RowStream>),
     Finished,
-    /// Rescans stay on the row path, unless scan nodes have made a choice for an earlier start.
+    /// Rescans stay on the row path, unless the scan has a choice and their parameters differ.
     RowPath {
         reason: String,
     },
@@ -59,14 +59,15 @@ pub struct ColumnarScan {
     pub read_extent: ReadExtent,
     /// The number of starts that have returned. Each but the first is a rescan.
     pub start_count: u64,
-    /// Whether scan nodes have chosen among the rows of any start.
-    has_remote_choice: bool,
+    oversized_inputs: OversizedInputs,
+    /// The parameters that any rescan has changed, in the query's memory context.
+    varying_parameters: *mut pg_sys::Bitmapset,
     /// The reason of the last row path that a rescan has left.
     earlier_row_path_reason: Option<String>,
     /// By the OID of each leaf table of `fragment`.
     leaf_relations: OnceCell<HashMap<pg_sys::Oid, RelationId>>,
     /// The tables that this scan reads in the row path of a larger one, after a transient failure.
-    replaced_table_oids: Vec<pg_sys::Oid>,
+    replaced_table_oids: HashSet<pg_sys::Oid>,
     /// One for each output of the fragment.
     output_layouts: Vec<OutputLayout>,
     /// It is decided at executor start, since later writes are invisible to the snapshot.
@@ -139,10 +140,11 @@ impl ColumnarScan {
                 local_inputs: LocalInputs::default(),
                 join_guards: JoinGuards::default(),
                 start_count: 0,
-                has_remote_choice: false,
+                oversized_inputs: OversizedInputs::default(),
+                varying_parameters: ptr::null_mut(),
                 earlier_row_path_reason: None,
                 leaf_relations: OnceCell::new(),
-                replaced_table_oids: Vec::new(),
+                replaced_table_oids: HashSet::new(),
                 output_layouts,
                 lsn,
                 checked_catalog_version: None,
@@ -227,7 +229,9 @@ impl ColumnarScan {
                     Ok(Some(Prerequisite::Constant { index })) => {
                         self.runtime_constants[index].evaluate()
                     }
-                    Ok(Some(Prerequisite::LocalInputs)) if !self.local_inputs.run_subplans() => {
+                    Ok(Some(Prerequisite::LocalInputs))
+                        if !self.local_inputs.run_subplans(&mut self.oversized_inputs) =>
+                    {
                         let reason = "an input from PostgreSQL exceeds lakeshared.max_local_input_rows or 128 MiB";
                         self.phase = Phase::RowPath {
                             reason: reason.to_owned(),
@@ -348,7 +352,13 @@ impl ColumnarScan {
         // SAFETY: The row plan is initialized. With changed parameters, its next fetch rescans it.
         unsafe {
             run_guarded(|| {
-                pg_sys::UpdateChangedParamSet(self.row_plan.as_ptr(), changed_parameters)
+                pg_sys::UpdateChangedParamSet(self.row_plan.as_ptr(), changed_parameters);
+                self.oversized_inputs
+                    .apply_changed_parameters(changed_parameters);
+                let query_memory = (*self.node.read().ss.ps.state).es_query_cxt;
+                self.varying_parameters = PgMemoryContexts::For(query_memory).switch_to(|_| {
+                    pg_sys::bms_add_members(self.varying_parameters, changed_parameters)
+                });
             });
             if self.get_row_path_reason().is_none() {
                 return run_guarded(|| self.leave_stream(Phase::NotStarted));
@@ -356,7 +366,8 @@ impl ColumnarScan {
             if self.row_plan.read().chgParam.is_null() {
                 unguarded::ExecReScan(self.row_plan.as_ptr());
             }
-            if self.has_remote_choice {
+            if !changed_parameters.is_null() && run_guarded(|| self.can_path_depend_on_parameters())
+            {
                 run_guarded(|| self.leave_row_path());
             }
         }

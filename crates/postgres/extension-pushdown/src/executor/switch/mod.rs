@@ -169,10 +169,10 @@ unsafe extern "C-unwind" fn run_executor(
     // SAFETY: The arguments are those of the hook, and no value has a destructor.
     unsafe {
         choices::register_resumable_portal(Pointer::new(execution), row_count != 0);
-        let shared_lsn = choices::publish_log(Pointer::new(execution));
+        let parallel_run = choices::publish_log(Pointer::new(execution), row_count != 0);
         run_with_trial(execution, direction, row_count, is_single_run);
-        if let Some(lsn) = shared_lsn {
-            run_guarded(|| choices::retrieve_log(lsn));
+        if let Some(parallel_run) = parallel_run {
+            run_guarded(|| choices::retrieve_log(parallel_run));
         }
     }
 }
