@@ -125,18 +125,23 @@ def test_a_function_sees_the_stored_size_of_a_numeric_with_plain_storage(session
         "LANGUAGE plpgsql AS 'BEGIN RETURN pg_catalog.PG_COLUMN_SIZE ($1); END'",
         "LANGUAGE plpgsql AS 'BEGIN RETURN \"Inner Size\"($1); END'",
         'SET work_mem = 999 RETURN "Inner Size"($1)',
+        "LANGUAGE plpgsql AS 'BEGIN RETURN ### $1; END'",
+        "LANGUAGE plpgsql AS 'BEGIN RETURN pg_column_size /* bytes */ ($1); END'",
+        "LANGUAGE plpgsql AS 'BEGIN RETURN ($1).pg_column_size; END'",
         pytest.param(
-            "LANGUAGE plpgsql AS 'BEGIN RETURN ### $1; END'",
-            marks=pytest.mark.xfail(reason="the source does not name the operator's function"),
+            """LANGUAGE plpgsql AS 'BEGIN RETURN sign($1::short_numeric);
+                EXCEPTION WHEN check_violation THEN RETURN -9; END'""",
+            marks=pytest.mark.xfail(reason="the source does not name the constraint's function"),
         ),
     ],
-    ids=["direct", "nested", "standard_body", "operator"],
+    ids=["direct", "nested", "standard_body", "operator", "comment", "field", "domain"],
 )
 def test_a_function_sees_the_size_of_a_computed_numeric(session, body):
     with session.transaction(force_rollback=True):
         session.execute(f"""CREATE FUNCTION "Inner Size"(numeric) RETURNS int STABLE
                 LANGUAGE plpgsql AS 'BEGIN RETURN pg_column_size($1); END';
             CREATE OPERATOR ### (RIGHTARG = numeric, FUNCTION = "Inner Size");
+            CREATE DOMAIN short_numeric AS numeric CHECK (pg_column_size(VALUE) < 8);
             CREATE FUNCTION measure(numeric) RETURNS int STABLE {body};
             SET max_parallel_workers_per_gather = 0""")
         for sql in [
@@ -145,6 +150,25 @@ def test_a_function_sees_the_size_of_a_computed_numeric(session, body):
             "SELECT measure(coalesce(amount, 0)) FROM payments WHERE id < 99",
         ]:
             assert assert_outcome_of_pages(session, sql).rows
+
+
+def test_a_cast_and_a_final_function_see_the_size_of_a_computed_numeric(session):
+    with session.transaction(force_rollback=True):
+        session.execute("""CREATE FUNCTION to_size(numeric) RETURNS oid STABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN pg_column_size($1); END';
+            CREATE AGGREGATE last_size(numeric)
+                (SFUNC = numeric_larger, STYPE = numeric, FINALFUNC = to_size);
+            CREATE FUNCTION measure(numeric) RETURNS oid STABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN $1::oid; END';
+            SET max_parallel_workers_per_gather = 0""")
+        sql = """SELECT last_size(max(amount)) OVER (PARTITION BY id) FROM payments
+            WHERE id = 7 GROUP BY id"""
+        assert assert_outcome_of_pages(session, sql).rows
+        sql = "SELECT last_size(coalesce(amount, 0)) FROM payments WHERE id = 7"
+        assert assert_outcome_of_pages(session, sql).rows
+        session.execute("CREATE CAST (numeric AS oid) WITH FUNCTION to_size")
+        sql = "SELECT measure(coalesce(amount, 0)) FROM payments WHERE id < 99"
+        assert assert_outcome_of_pages(session, sql).rows
 
 
 def test_another_function_of_a_numeric_leaves_its_aggregate_on_scan_nodes(session):

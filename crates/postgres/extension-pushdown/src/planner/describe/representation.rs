@@ -60,7 +60,8 @@ fn is_size_function_call(node: Expr) -> bool {
     let call = (node.downcast::<pg_sys::FuncExpr>()).map(|call| (call.funcid, call.args));
     let operation = (node.downcast::<pg_sys::OpExpr>()).map(|call| (call.opfuncid, call.args));
     let aggregate = (node.downcast::<pg_sys::Aggref>()).map(|call| (call.aggfnoid, call.args));
-    (call.or(operation).or(aggregate)).is_some_and(|(function_oid, arguments)| {
+    let window = (node.downcast::<pg_sys::WindowFunc>()).map(|call| (call.winfnoid, call.args));
+    (call.or(operation).or(aggregate).or(window)).is_some_and(|(function_oid, arguments)| {
         function_oid.to_u32() >= pg_sys::FirstNormalObjectId
             // SAFETY: The list holds expressions, or target entries for an aggregate.
 && unsafe { read_expressions(arguments) }.into_iter().any(is_numeric_argument)
