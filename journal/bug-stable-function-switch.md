@@ -10,7 +10,7 @@ preferred a row plan that relied on one.
 **Fix.** None yet. A trial that counted a nominal time for each row was tried, so that equal calls would switch at the same row. A tester (a
 model) showed that the other conditions of a switch vary too: the transaction's writes grow during a statement, and invalidations arrive at
 any time. One `UPDATE` then stored two results of one function, so the attempt was undone. A safe fix must choose the plan once for all
-calls.
+calls. Remembering the first call's plan does not suffice: a later call with other arguments could not switch, and parallel workers make their first calls at the same time.
 
 **Cost.** Such a query keeps its row plan.
 

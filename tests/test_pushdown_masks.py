@@ -168,8 +168,14 @@ def test_a_failing_join_key_matches_only_rows_with_its_other_keys(session, templ
             WHERE current_setting('application_name') = 'numeric'""",
         """SELECT count(*) FROM rules r WHERE id = 3 OR (SELECT count(*) FROM attributes a
             WHERE a.kind = r.kind + 0 AND a.value::int = r.amount) > 0""",
+        """SELECT id FROM rules r WHERE (SELECT count(*) FROM attributes a
+            WHERE a.kind = r.kind + 0 AND a.value::int = r.amount) > 0 ORDER BY id LIMIT 3""",
+        """SELECT count(*) FROM attributes a WHERE id = 1 OR EXISTS (
+            SELECT FROM rules r WHERE r.amount = a.value::int AND r.kind > a.kind + 2 AND r.id > 0)""",
+        """SELECT sum((SELECT sum(balance) FROM rules r JOIN loans l ON l.dealer_id = r.value::int
+            WHERE r.kind = d.id)) FROM dealers d WHERE d.id % 8 <> 0 AND d.id < 20""",
     ],
-    ids=["condition", "second_fallible_key"],
+    ids=["condition", "second_fallible_key", "limit", "smaller_scan", "lower_join"],
 )
 def test_a_failing_join_key_raises_no_error_for_a_row_that_pages_exclude(session, sql):
     actual = get_outcome(session, sql, set())
@@ -184,6 +190,20 @@ def test_a_late_failing_join_key_matches_only_rows_with_its_other_keys(session):
     template = """SELECT id, (SELECT count(*) FROM rules r
         WHERE r.kind = l.dealer_id AND r.amount = l.balance / {}) FROM loans l WHERE id % 4 = 0"""
     assert_rows_of_pages(session, template.format("l.divisor"), template.format("1"))
+
+
+@pytest.mark.parametrize(
+    "condition", ["l.dealer_id::int8 * 2 = d.id", "l.dealer_id * 2 = d.id::numeric"]
+)
+def test_a_correlated_top_n_with_a_computed_key_raises_no_error_of_another_key(session, condition):
+    # The divisor is 0 only for the dealer 501.
+    template = f"""SELECT sum((SELECT balance / {{0}} FROM loans l WHERE {condition}
+        ORDER BY balance / {{0}} DESC LIMIT 1)) FROM dealers d WHERE d.id % 100 {{1}} 2"""
+    assert_rows_of_pages(
+        session, template.format("divisor", "= 2 +"), template.format("1", "= 2 +")
+    )
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        session.execute(template.format("divisor", "="))
 
 
 def test_a_reducer_raises_no_error_for_a_row_that_a_correlated_condition_excludes(session):

@@ -116,7 +116,15 @@ impl Translator {
         }
         let sort_keys = self.translate_sort_clauses(&window.clauses, &mut columns.inputs)?;
         let find_call = |node| window.calls.iter().find(|call| call.node == node);
-        let is_result = |node| self.is_input_value(node) || find_call(node).is_some();
+        // With a limit, an error makes all other columns of a partition unknown, so a join above needs these.
+        let is_limited_key = |node: Expr| {
+            window.limit.is_some()
+                && window.partition_keys.contains(&node)
+                && !node.is_runtime_constant()
+                && !node.list_vars().is_empty()
+        };
+        let is_result =
+            |node| self.is_input_value(node) || find_call(node).is_some() || is_limited_key(node);
         let nodes: Vec<_> = later_nodes
             .iter()
             .flat_map(|node| node.find_all(is_result))

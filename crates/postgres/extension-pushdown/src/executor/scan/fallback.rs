@@ -73,8 +73,19 @@ impl ColumnarScan {
             // Its hash tables and local inputs stay valid if none of their parameters has ever changed.
             pg_sys::UpdateChangedParamSet(self.row_plan.as_ptr(), self.varying_parameters);
         }
+        self.restrict_row_path(false);
         self.earlier_row_path_reason = self.get_row_path_reason().map(str::to_owned);
         self.phase = Phase::NotStarted;
+    }
+
+    /// With `is_restricted`, the smaller scans in the row path leave each join to PostgreSQL that can
+    /// raise the error of an excluded row. They could otherwise raise it after their first row.
+    pub(super) fn restrict_row_path(&mut self, is_restricted: bool) {
+        if std::mem::replace(&mut self.has_restricted_row_path, is_restricted) != is_restricted {
+            visit_scans(self.row_plan, false, &mut |scan| {
+                scan.follows_unread_error = is_restricted
+            });
+        }
     }
 
     /// Returns false if the row path could contradict scan nodes. Otherwise the caller must select it.

@@ -62,6 +62,10 @@ pub struct ColumnarScan {
     oversized_inputs: OversizedInputs,
     /// The parameters that any rescan has changed, in the query's memory context.
     varying_parameters: *mut pg_sys::Bitmapset,
+    /// Whether the row path must decide about an error that one of this scan's joins can repeat.
+    has_restricted_row_path: bool,
+    /// Whether this scan is in such a row path of a larger one.
+    follows_unread_error: bool,
     /// The reason of the last row path that a rescan has left.
     earlier_row_path_reason: Option<String>,
     /// By the OID of each leaf table of `fragment`.
@@ -142,6 +146,8 @@ impl ColumnarScan {
                 start_count: 0,
                 oversized_inputs: OversizedInputs::default(),
                 varying_parameters: ptr::null_mut(),
+                has_restricted_row_path: false,
+                follows_unread_error: false,
                 earlier_row_path_reason: None,
                 leaf_relations: OnceCell::new(),
                 replaced_table_oids: HashSet::new(),
@@ -261,7 +267,7 @@ impl ColumnarScan {
     pub fn store_next_row(&mut self) -> bool {
         let slot = self.node.read().ss.ss_ScanTupleSlot;
         // Any earlier error is that of a row which the node's filter has rejected.
-        self.attempts.late_error = None;
+        (self.attempts.late_error, self.attempts.is_error_in_row) = (None, false);
         while let Phase::Streaming(stream) = &mut self.phase {
             // SAFETY: The scan slot is virtual, and each of its columns has a layout.
             if unsafe { stream.store_row(slot, self.output_layouts.len()) } {
@@ -270,6 +276,7 @@ impl ColumnarScan {
                     break;
                 }
                 self.attempts.returned_row_count += 1;
+                self.attempts.is_error_in_row = self.attempts.late_error.is_some();
                 return true;
             }
             match stream.receive_event() {

@@ -59,6 +59,8 @@ pub struct Attempts {
     /// The error of the last request, if it came after the first row.
     pub late_error: Option<ScanError>,
     pub returned_row_count: u64,
+    /// Whether `late_error` is that of the last counted row, which the parent node does not get.
+    pub is_error_in_row: bool,
     /// A constant that the last request lacked.
     pub missing_index: Option<usize>,
     /// The tables that remain in the last request after partition pruning.
@@ -88,7 +90,17 @@ impl ColumnarScan {
     /// Sends the query, selects the row path, or prepares another attempt. The caller raises the error.
     pub(super) fn attempt_scan(&mut self) -> Result<Option<Prerequisite>, Pointer<ErrorData>> {
         let result = match self.attempts.late_error.take() {
-            Some(error) => Err(error),
+            Some(error) => {
+                let attempts = &mut self.attempts;
+                // The row path can still decide about the error of the first row.
+                if attempts.may_raise_unread_error
+                    && attempts.is_error_in_row
+                    && attempts.returned_row_count == 1
+                {
+                    attempts.returned_row_count = 0;
+                }
+                Err(error)
+            }
             None => self.send_query(),
         };
         let result = (result.or_else(|error| self.prepare_retry(error)))
@@ -155,6 +167,7 @@ impl ColumnarScan {
             ScanError::Sql { message, .. } if is_internal => {
                 let message = message.replace(ScanError::FIELD_SEPARATOR, " ");
                 let reason = format!("a scan node raised an error: {message}");
+                self.restrict_row_path(self.attempts.may_raise_unread_error);
                 self.phase = Phase::RowPath { reason };
             }
             ScanError::Refused(reason) => {
@@ -397,6 +410,14 @@ impl ColumnarScan {
         // Extremes need all rows, where PostgreSQL stops at the first match.
         self.attempts.may_raise_unread_error =
             may_raise_unread_error(&plan) || self.fragment.source.has_extremes();
+        if self.attempts.may_raise_unread_error
+            && self.follows_unread_error
+            && self.attempts.returned_row_count == 0
+        {
+            let reason = "a larger scan with this join has raised an error".to_owned();
+            self.phase = Phase::RowPath { reason };
+            return Ok(());
+        }
         let (attempts, fragment) = (&self.attempts, &self.fragment);
         let consumer = RowConsumer {
             has_filter: !self.node.read().ss.ps.qual.is_null(),
