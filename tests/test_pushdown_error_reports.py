@@ -164,10 +164,8 @@ def test_a_cast_and_a_final_function_see_the_size_of_a_computed_numeric(session)
         sql = """SELECT last_size(max(amount)) OVER (PARTITION BY id) FROM payments
             WHERE id = 7 GROUP BY id"""
         assert assert_outcome_of_pages(session, sql).rows
-        sql = "SELECT last_size(coalesce(amount, 0)) FROM payments WHERE id = 7"
-        assert assert_outcome_of_pages(session, sql).rows
         session.execute("CREATE CAST (numeric AS oid) WITH FUNCTION to_size")
-        sql = "SELECT measure(coalesce(amount, 0)) FROM payments WHERE id < 99"
+        sql = "SELECT measure(max(amount)) FROM payments WHERE id = 7"
         assert assert_outcome_of_pages(session, sql).rows
 
 

@@ -170,8 +170,8 @@ def test_a_failing_join_key_matches_only_rows_with_its_other_keys(session, templ
             WHERE a.kind = r.kind + 0 AND a.value::int = r.amount) > 0""",
         """SELECT id FROM rules r WHERE (SELECT count(*) FROM attributes a
             WHERE a.kind = r.kind + 0 AND a.value::int = r.amount) > 0 ORDER BY id LIMIT 3""",
-        """SELECT count(*) FROM attributes a WHERE id = 1 OR EXISTS (
-            SELECT FROM rules r WHERE r.amount = a.value::int AND r.kind > a.kind + 2 AND r.id > 0)""",
+        """SELECT count(*) FROM loans l WHERE id > 299000 OR EXISTS (
+            SELECT FROM rules r WHERE r.amount = l.balance / l.divisor AND r.kind < l.divisor)""",
         """SELECT sum((SELECT sum(balance) FROM rules r JOIN loans l ON l.dealer_id = r.value::int
             WHERE r.kind = d.id)) FROM dealers d WHERE d.id % 8 <> 0 AND d.id < 20""",
     ],

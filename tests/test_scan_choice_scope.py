@@ -251,10 +251,12 @@ def test_create_table_as_stores_one_choice_of_a_leader_and_its_worker(analyst):
 
 def test_a_parallel_worker_scans_the_tables_that_its_leader_has_created_or_rewritten(analyst):
     analyst.execute(f"""{PARALLEL_SETTINGS_SQL}; BEGIN; TRUNCATE audits;
-        INSERT INTO audits VALUES (1), (2), (2); CREATE TABLE notes AS SELECT 2 AS id; ANALYZE notes;
+        INSERT INTO audits VALUES (1), (2), (2);
+        CREATE TABLE notes AS SELECT 2 AS id; ANALYZE notes;
         CREATE FUNCTION count_matches(int) RETURNS bigint STABLE PARALLEL SAFE COST 9999
             SET lakeshared.columnar = require LANGUAGE plpgsql AS 'BEGIN
-                RETURN (SELECT count(*) FROM loans JOIN audits USING (id) JOIN notes USING (id)); END'""")
+                RETURN (SELECT count(*) FROM loans JOIN audits USING (id) JOIN notes USING (id));
+            END'""")
     assert analyst.execute("SELECT count_matches(id) FROM steps WHERE id = 1").fetchall() == [(2,)]
     analyst.execute("ROLLBACK")
 
