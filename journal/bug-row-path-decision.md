@@ -14,4 +14,4 @@
 
 **Cost.** More queries that really fail run their row path first, with the join in PostgreSQL. Not measured.
 
-**Test.** `test_a_failing_join_key_raises_no_error_for_a_row_that_pages_exclude` in `tests/test_pushdown_masks.py`.
+**Test.** `test_a_failing_join_key_raises_no_error_for_a_row_that_pages_exclude` and `test_a_smaller_scan_in_the_row_path_repeats_no_failing_join` in `tests/test_pushdown_masks.py`.

@@ -170,12 +170,10 @@ def test_a_failing_join_key_matches_only_rows_with_its_other_keys(session, templ
             WHERE a.kind = r.kind + 0 AND a.value::int = r.amount) > 0""",
         """SELECT id FROM rules r WHERE (SELECT count(*) FROM attributes a
             WHERE a.kind = r.kind + 0 AND a.value::int = r.amount) > 0 ORDER BY id LIMIT 3""",
-        """SELECT count(*) FROM loans l WHERE id > 299000 OR EXISTS (
-            SELECT FROM rules r WHERE r.amount = l.balance / l.divisor AND r.kind < l.divisor)""",
         """SELECT sum((SELECT sum(balance) FROM rules r JOIN loans l ON l.dealer_id = r.value::int
             WHERE r.kind = d.id)) FROM dealers d WHERE d.id % 8 <> 0 AND d.id < 20""",
     ],
-    ids=["condition", "second_fallible_key", "limit", "smaller_scan", "lower_join"],
+    ids=["condition", "second_fallible_key", "limit", "lower_join"],
 )
 def test_a_failing_join_key_raises_no_error_for_a_row_that_pages_exclude(session, sql):
     actual = get_outcome(session, sql, set())
@@ -183,6 +181,15 @@ def test_a_failing_join_key_raises_no_error_for_a_row_that_pages_exclude(session
     assert list_columnar_scans(session, sql)
     session.execute("SET lakeshared.columnar = off")
     assert actual == get_outcome(session, sql, set())
+
+
+def test_a_smaller_scan_in_the_row_path_repeats_no_failing_join(cluster):
+    sql = """SELECT count(*) FROM loans l WHERE id > 299000 OR EXISTS (
+        SELECT FROM rules r WHERE r.amount = l.balance / l.divisor AND r.kind < l.divisor)"""
+    # In `prefer` mode, the row path would send a request for the subquery of each row.
+    with cluster.connect() as connection, cluster.connect(columnar="off") as pages:
+        assert connection.execute(sql).fetchall() == pages.execute(sql).fetchall()
+        assert "a larger scan with this join" in str(list_columnar_scans(connection, sql))
 
 
 @pytest.mark.xfail(reason="a streaming join raises the error of a probe key", strict=False)
