@@ -22,6 +22,10 @@ Several such rows or messages could each pass the check before any was inserted.
 At first, `pg_switch_wal()` counted until its transaction ended, because its record is shorter than the space it takes. An independent tester (a model) of stops showed that idle transactions then
 made large records fail. A switch record now ends the count, and so does the end of a subtransaction. `test_open_transactions_that_have_switched_segments_leave_the_space_of_the_log` shows the former.
 
+An independent tester (a model) of the core then filled the log's disks with eight transactional messages of 36 MiB, at the start of a CLOG page. Each was checked before it got its XID, whose reservation
+has the size of a switch record, and so ended the count and waited for the log. A message now gets its XID first, so a refused one costs an abort record.
+`test_transactional_messages_that_reserve_their_xids_leave_the_reserve_of_the_log` shows it.
+
 **Not fixed.** A node must still refuse entries if another program fills its disk between two acknowledgements, or if a commit record with millions of
 subtransactions exceeds the reserve. Unless space is freed, recovery then needs a restart of the writer, which [keeps unlogged tables](bug-unlogged-rows-lost-at-stop.md).
 Below 20 MiB, other files on the disk must be deleted first. Each election can take a segment of the reserved space, so it allows about three.

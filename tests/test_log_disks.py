@@ -5,14 +5,14 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 import psycopg
 import pytest
 
 from harness.cluster import list_paths, wait_until
-from harness.writer import pause_processes, query_when_available
+from harness.writer import pause_processes, query_when_available, wait_for_wait_event
 
 FAST_STORE = "--store-latency-ms=0..2"
 
@@ -221,6 +221,35 @@ def test_large_records_at_once_leave_the_reserve_of_the_log(start_cluster):
             future.result()
         count_messages = f"SELECT div(pg_current_wal_insert_lsn() - '{start_lsn}', 36 << 20)"
         assert connection.execute(count_messages).fetchall() == [(1,)]
+
+
+def test_transactional_messages_that_reserve_their_xids_leave_the_reserve_of_the_log(start_cluster):
+    cluster = start_cluster(
+        FAST_STORE,
+        f"--config=log.max_bytes={96 << 20}",
+        "--config=log.lease=60s",
+        "--config=writer.bulk_log_reserve_mib=32",
+        "--config=writer.backpressure_timeout=1s",
+        "--set=autovacuum=off",
+    )
+    # A reservation of XIDs ends with its CLOG page.
+    cluster.query("""DO $$ BEGIN WHILE pg_current_xact_id()::text::int % 32768 < 32767 LOOP
+        ROLLBACK; END LOOP; END $$""")
+    cluster.query("SELECT pg_create_physical_replication_slot('idle', true)")
+    emit_message = b"SELECT pg_logical_emit_message(true, '', repeat('x', 36 << 20))"
+    with ExitStack() as stack:
+        observer, *sessions = (stack.enter_context(closing(cluster.connect())) for _ in range(3))
+        [(start_lsn,)] = observer.execute("SELECT pg_current_wal_insert_lsn()")
+        with pause_processes([node.pid for node in cluster.list_nodes("log")[:2]]):
+            for session in sessions:
+                session.pgconn.send_query(emit_message)
+                wait_for_wait_event(observer, session.info.backend_pid, "SyncRep")
+        # Only one message fits beside the reserve.
+        list_active = "SELECT FROM pg_stat_activity WHERE pid = ANY (%s) AND state = 'active'"
+        pids = [session.info.backend_pid for session in sessions]
+        wait_until(lambda: not observer.execute(list_active, [pids]).rowcount, "both sessions end")
+        count_messages = f"SELECT div(pg_current_wal_insert_lsn() - '{start_lsn}', 36 << 20)"
+        assert observer.execute(count_messages).fetchall() == [(1,)]
 
 
 def test_open_transactions_that_have_switched_segments_leave_the_space_of_the_log(start_cluster):

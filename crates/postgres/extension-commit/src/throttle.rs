@@ -123,7 +123,7 @@ pub(crate) extern "C-unwind" fn check_write(message_size: usize) {
         if end_lsn <= positions.write_limit_lsn.load(Relaxed) {
             return;
         }
-        // A transactional message is checked again without its size, when it gets an XID.
+        // A record that waits must not count against the others.
         release_admitted_bytes(message_size as u64);
         limit_wait.sleep_or_refuse(end_lsn);
         check_for_interrupts!();
