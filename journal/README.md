@@ -195,6 +195,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`pg_column_size` of a `numeric` was three bytes too large](bug-column-size.md)
 - [Compressed keys were expanded outside all memory limits](bug-compressed-keys-memory.md)
 - [Page reads of highly compressed values took gigabytes](bug-compressed-value-page-reads.md)
+- [A correlated top-N with a computed key raised the error of another key](bug-computed-partition-key.md)
 - [Concurrent page reads of a wide table had no common memory limit](bug-concurrent-wide-page-reads.md)
 - [A `RANGE` frame over a constant sort key failed](bug-constant-range-key.md)
 - [Statements that need no writer waited in a log outage right after DDL](bug-control-statements-in-log-outage.md)
@@ -343,7 +344,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`migrate check` accepted databases that then failed](bug-migrate-obstacles.md)
 - [The cluster rejected rows that `migrate check` had accepted](bug-migrate-rejected-rows.md)
 - [`migrate` ran users' code as the superuser, and changed values](bug-migrate-sessions.md)
-- [`migrate cut-over` can succeed with commits that the source lost in a failover](bug-migrate-source-failover.md)
+- [`migrate cut-over` succeeded with commits that the source lost in a failover](bug-migrate-source-failover.md)
 - [`migrate` hung, or could not be continued](bug-migrate-stuck.md)
 - [`migrate` stored the result of an error handler in a materialized view](bug-migrate-view-chain.md)
 - [`migrate` refreshed a materialized view without its owner's custom settings](bug-migrate-view-settings.md)
@@ -428,6 +429,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Backpressure ignored a reloaded max_wal_size](bug-reloaded-max-wal-size.md)
 - [`remove-nodes` kept only an owner that had lost the object store](bug-removal-before-takeover.md)
 - [`remove-nodes` removed the last storage node that reached the object store](bug-removal-without-store.md)
+- [`CLUSTER` reported a corrupt TOAST value of a deleted row](bug-removed-toast-values.md)
 - [A conditional write that a gateway repeated was reported as a conflict](bug-repeated-conditional-put.md)
 - [A valid query failed with the message `0`](bug-repeated-constant-probe.md)
 - [A stalled or repeated `create` deleted the cluster's objects](bug-repeated-creation.md)
@@ -453,8 +455,10 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A `ROLLUP` beside a primary key exceeded the stack](bug-rollup-dependent-column.md)
 - [An expression missed the NULL of a key without a column](bug-rollup-key-without-column.md)
 - [Keys above grouping sets were misordered and lost](bug-rollup-order.md)
+- [The row path did not decide about some errors of join keys](bug-row-path-decision.md)
 - [A `TABLESAMPLE` read an unset parameter](bug-sample-parameter.md)
 - [A rollback to a savepoint advanced its replication origin](bug-savepoint-advances-origin.md)
+- [A scan failed because its node had recovered](bug-scan-error-after-recovery.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
 - [A scan of a large column default exceeded the memory limits](bug-scan-of-large-default.md)
 - [Commands failed if their database was dropped during the login](bug-selected-database-dropped.md)
