@@ -27,4 +27,8 @@ second after the failover; it [now polls](eased-tests.md#two-limits-that-were-re
 ## The store's proxy at ten times the machine's capacity
 
 `test_first_scan_of_many_partitions_loads_them_together` failed once, at a load average of 320 on 32 cores: no image arrived for 30 s. The test's Python proxy logged 617 responses to clients that had
-timed out, about three for each of the 200 images. So the node had requested them together, and the proxy or the store answered later than each retry's timeout. That is inferred from the log, and the test is unchanged.
+timed out, about three for each of the 200 images. So the node had requested them together, and the proxy or the store answered later than each retry's timeout. With the proxy's threads at nice 5 on a core with six busy loops, it failed in the same way in two of two runs.
+The proxy started a thread for each request and also served those that had timed out, so the retries kept its queue longer than their timeouts.
+
+The test now has a proxy with one thread, which drops such requests. It answers no image request until 50 different ones have arrived; the old one answered after 3 s. Under the same starvation it passed in four of four runs,
+and with a barrier that cannot be reached it fails. The node's own 30 s limit for one object still applies.

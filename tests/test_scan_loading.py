@@ -9,7 +9,7 @@ import pytest
 
 from harness.cluster import Cluster, wait_until
 from harness.ledger import compare_scan_paths
-from harness.store_proxy import record_store_requests
+from harness.store_proxy import hold_image_requests
 
 
 def test_scan_that_outlasts_retention_finishes_and_delays_no_other_table(
@@ -113,7 +113,9 @@ def test_first_scan_of_many_partitions_loads_them_together(
     start_cluster: Callable[..., Cluster],
 ) -> None:
     partition_count = 200
-    cluster = start_cluster("--scan-nodes=1", "--config=shard_map.shard_count=1")
+    cluster = start_cluster(
+        "--scan-nodes=1", "--config=shard_map.shard_count=1", "--config=scan.freshness_timeout=5min"
+    )
     cluster.query(
         "CREATE TABLE events (id int) PARTITION BY LIST (id);"
         + "".join(
@@ -124,28 +126,15 @@ def test_first_scan_of_many_partitions_loads_them_together(
     )
     cluster.flush(image_all_stripes=True)
     cluster.kill_nodes("scan1", empty_disks=True)
-    image_paths, waiting_paths, has_enough_requests = set(), set(), threading.Event()
-
-    def delay_images(request):
-        """The timeout lets a smaller load finish that the node began before the query."""
-        if ".parquet" in request.path:
-            image_paths.add(request.path)
-            waiting_paths.add(request.path)
-            if len(waiting_paths) >= partition_count // 4:
-                has_enough_requests.set()
-            has_enough_requests.wait(3)
-            waiting_paths.discard(request.path)
-        return True
-
     with (
-        record_store_requests(cluster, delay_images) as (config_path, _),
+        hold_image_requests(cluster, partition_count // 4) as (config_path, image_paths),
         cluster.run_node_process("scan1", config_path),
         cluster.connect(columnar="require") as connection,
     ):
         cluster.wait_for_node_reports("scan1")
         rows = connection.execute("SELECT sum(id) FROM events").fetchall()
     assert rows == [(sum(range(partition_count)),)]
-    assert len(image_paths) == partition_count and has_enough_requests.is_set()
+    assert len(image_paths) == partition_count
 
 
 @pytest.mark.parametrize("row_count", [0, 1000])
