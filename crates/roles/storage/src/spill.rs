@@ -218,7 +218,7 @@ pub(crate) fn spill_oldest_layer(shard: &Shard) -> anyhow::Result<bool> {
 /// Spills at most one layer of each shard, and closes the shards that have lost a spill file.
 /// Returns the delay before the next round.
 pub(crate) fn run_spill_round(shards: &[Arc<Shard>]) -> Duration {
-    let mut delay = CHECK_INTERVAL;
+    let (mut delay, mut has_failed) = (CHECK_INTERVAL, false);
     for shard in shards.iter().filter(|shard| !shard.is_closed()) {
         let limit_bytes = shard.context.get_shard_memory_bytes() / 100 * SPILL_PERCENT;
         let view = shard.view.read();
@@ -233,13 +233,14 @@ pub(crate) fn run_spill_round(shards: &[Arc<Shard>]) -> Duration {
         if has_lost_file {
             tracing::error!(shard = %shard.id, "a spilled layer is lost; loading the shard again");
             shard.close();
-        } else if is_due {
+        } else if is_due && !has_failed {
+            // After a failure, a smaller layer's success would clear `is_full`.
             match spill_oldest_layer(shard) {
                 Ok(true) => delay = Duration::ZERO,
                 Ok(false) => {}
                 Err(error) => {
                     tracing::warn!(shard = %shard.id, "cannot spill a layer: {error:#}");
-                    return RETRY_DELAY;
+                    (delay, has_failed) = (RETRY_DELAY, true);
                 }
             }
         }

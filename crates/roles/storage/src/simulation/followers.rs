@@ -191,3 +191,40 @@ fn unfinished_collection_delays_no_publication() {
     let trace = &simulation.store.plan.lock().trace;
     assert!(!trace.iter().any(|request| request.starts_with("delete")));
 }
+
+#[test]
+fn failed_spill_does_not_hide_the_lost_file_of_a_later_shard() {
+    let simulation = Simulation::create(Scenario::default());
+    let start_node = |spill_mib| {
+        let mut config = simulation.config.clone();
+        config.storage.spill_mib = spill_mib;
+        (
+            config.storage.unpublished_memory_mib,
+            config.storage.flush_size_mib,
+        ) = (1, 0);
+        let client = simulation.store.connect_client();
+        let mut node = SimulatedNode::start(&config, SHARD, 0, client).unwrap();
+        while node.shard.view.read().get_memory_bytes() < 700 << 10 {
+            let mut workload = simulation.workload.lock();
+            (0..20).for_each(|_| workload.append_random_operation());
+            node.ingest_wal(&workload, workload.get_end_lsn());
+        }
+        node.shard.freeze_open_layer();
+        node
+    };
+    let (full_node, damaged_node) = (start_node(0), start_node(100));
+    let shard = &damaged_node.shard;
+    assert!(spill_oldest_layer(shard).unwrap());
+    for entry in std::fs::read_dir(damaged_node.directory.path().join("spill")).unwrap() {
+        std::fs::write(entry.unwrap().path(), []).unwrap();
+    }
+    let layer = shard.view.read().frozen_layers[0].clone();
+    assert!((shard.context.spill_directory.read_layer(&layer, |_| ())).is_err());
+
+    while !full_node.shard.context.spill_directory.is_full() {
+        let delay = crate::spill::run_spill_round(std::slice::from_ref(&full_node.shard));
+        std::thread::sleep(delay);
+    }
+    crate::spill::run_spill_round(&[full_node.shard.clone(), shard.clone()]);
+    assert!(shard.is_closed());
+}
