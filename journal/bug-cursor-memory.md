@@ -36,7 +36,10 @@ Fewer cursors that use several nodes fit, and one full node moves large results 
 An independent tester (a model) of this fix measured up to 82 MiB of 64 on eight nodes, which then refused every other session's large scan. Sessions with few scans are now admitted until a peer is at 1.5 times its limit.
 The streams of final aggregations are not counted.
 
-**Cursors over aggregations (open).** A test writer (a model) opened 40 cursors over 500,000 groups. Their coordinator reported 84 to 90 MiB of query memory with a limit of 64 MiB,
-and the other three of four nodes 7 MiB. The cause was not traced, and no fix was tried.
+**Cursors over aggregations.** A test writer (a model) opened 40 cursors over 500,000 groups. Their coordinator reported 84 to 90 MiB of query memory with a limit of 64 MiB,
+and the other three of four nodes 7 MiB. On one node, 32 cursors took 32 MiB of buffers, 27 MiB of pinned grants for the fetched partitions of their last stage, and 13 MiB of retained rows.
+Cursor buffers lower the general pool's capacity, but not below one query's limit. Where that limit is the whole pool, no grant waited, so none was recalled.
+Now the oldest pinned grants are recalled as soon as they do not fit beside the cursor buffers. The cost is that those cursors finish their fragments into spill files.
+A running query can still reach its own limit beside the buffers, and the buffers may take 64 MiB on a node with less memory.
 
-**Test.** `tests/test_scan_cursors.py`. `test_cursors_over_a_large_aggregation_take_bounded_memory` is an expected failure.
+**Test.** `tests/test_scan_cursors.py`. `test_cursor_buffers_fit_a_memory_limit_below_their_minimum` is an expected failure.

@@ -175,7 +175,6 @@ def test_cursors_of_other_coordinators_take_bounded_memory(start_cluster):
         assert growth_mib <= 2 * memory_limit_mib
 
 
-@pytest.mark.xfail(reason="cursors over aggregations exceed the node's query memory", strict=False)
 def test_cursors_over_a_large_aggregation_take_bounded_memory(start_cluster):
     memory_limit_mib = 64
     cluster = start_cluster(
@@ -198,3 +197,20 @@ def test_cursors_over_a_large_aggregation_take_bounded_memory(start_cluster):
             status = cluster.wait_for_report_field("scan1", "scan")
             assert status["query_memory_bytes"] <= memory_limit_mib << 20, f"cursor {index}"
         assert status["queries"]
+
+
+@pytest.mark.xfail(reason="cursor buffers get at least 64 MiB", raises=AssertionError, strict=False)
+def test_cursor_buffers_fit_a_memory_limit_below_their_minimum(start_cluster):
+    memory_limit_mib = 16
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--readers=0",
+        f"--config=scan.total_query_memory_mib={memory_limit_mib}",
+        "--set=cursor_tuple_fraction=1",
+    )
+    cluster.query(f"""CREATE TABLE loans AS SELECT id, md5(id::text) AS name
+        FROM generate_series(1, {ROW_COUNT}) id; ANALYZE loans""")
+    with cluster.connect(columnar="prefer") as connection:
+        open_cursors(connection, 2 * memory_limit_mib)
+        status = cluster.wait_for_report_field("scan1", "scan")
+        assert status["query_memory_bytes"] <= memory_limit_mib << 20

@@ -153,17 +153,37 @@ impl GrantTable {
         self.entries.get_mut(&id).expect("the grant is open")
     }
 
-    fn get_capacity(&self, pool: Pool) -> usize {
+    /// Returns the part of the general pool that neither retained rows nor cursor buffers take.
+    fn get_grantable_bytes(&self) -> usize {
         let borrowed_bytes = self
             .retained_bytes
             .load(Relaxed)
             .saturating_sub(self.part_bytes);
+        (self.general_bytes).saturating_sub(borrowed_bytes + self.cursor_bytes)
+    }
+
+    fn get_capacity(&self, pool: Pool) -> usize {
         match pool {
             Pool::Reserve => self.part_bytes,
-            Pool::General => self
-                .general_bytes
-                .saturating_sub(borrowed_bytes + self.cursor_bytes)
-                .max(self.max_grant_bytes),
+            Pool::General => self.get_grantable_bytes().max(self.max_grant_bytes),
+        }
+    }
+
+    /// Recalls the oldest pinned grants that do not fit beside the cursor buffers. The capacity never
+    /// falls below `max_grant_bytes`, so no waiting grant would, and idle cursors would keep the excess.
+    fn recall_excess_grants(&mut self) {
+        let mut remaining_bytes = self.get_grantable_bytes();
+        if self.granted_bytes[Pool::General as usize] <= remaining_bytes {
+            return;
+        }
+        let is_candidate = |entry: &&GrantEntry| {
+            entry.is_pinned && entry.holds_memory(Pool::General) && !entry.is_ending()
+        };
+        for entry in self.entries.values().rev().filter(is_candidate) {
+            match remaining_bytes.checked_sub(entry.granted_bytes) {
+                Some(byte_count) => remaining_bytes = byte_count,
+                None => entry.signals.is_recalled.store(true, Relaxed),
+            }
         }
     }
 
@@ -456,6 +476,9 @@ impl MemoryManager {
     pub fn add_cursor_bytes(&self, byte_count: isize) {
         let table = &mut *self.table.lock();
         table.cursor_bytes = table.cursor_bytes.saturating_add_signed(byte_count);
+        if byte_count > 0 {
+            table.recall_excess_grants();
+        }
     }
 
     /// Returns the part of their limit that cursor buffers take.
@@ -593,6 +616,7 @@ impl Grant {
         self.check_revocation()?;
         if !std::mem::replace(&mut table.get_entry(self.id).is_pinned, true) {
             table.concurrency.end_fragment(&self.usage);
+            table.recall_excess_grants();
         }
         Ok(())
     }

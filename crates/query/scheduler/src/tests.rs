@@ -210,6 +210,25 @@ fn pinned_grant_is_recalled_by_a_younger_query_and_does_not_restart() {
     assert_eq!(node.resources.get_restart_count(), 0);
 }
 
+#[test]
+fn pinned_grant_is_recalled_once_it_does_not_fit_beside_cursor_buffers() {
+    let context = TestNode::start(1).create_context(1);
+    let mut buffers = context.create_cursor_reservation();
+    let result = context.run_with_grant(40 * MIB, |context| {
+        context.pin_grant()?;
+        buffers.grow(8 * MIB)?;
+        assert!(!context.is_grant_recalled());
+        buffers.grow(MIB).map(|()| context.is_grant_recalled())
+    });
+    assert_eq!(result, Ok(true));
+    let pin_grant = |context: &ExecutionContext| {
+        assert!(!context.is_grant_recalled());
+        context.pin_grant().map(|()| context.is_grant_recalled())
+    };
+    assert_eq!(context.run_with_grant(40 * MIB, pin_grant), Ok(true));
+    assert_eq!(context.run_with_grant(39 * MIB, pin_grant), Ok(false));
+}
+
 /// Each item outputs its index forever.
 struct EndlessWorker;
 
