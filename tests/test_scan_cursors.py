@@ -204,13 +204,14 @@ def test_cursor_buffers_fit_a_memory_limit_below_their_minimum(start_cluster):
     memory_limit_mib = 16
     cluster = start_cluster(
         "--scan-nodes=1",
-        "--readers=0",
+        "--readers=1",
         f"--config=scan.total_query_memory_mib={memory_limit_mib}",
         "--set=cursor_tuple_fraction=1",
     )
     cluster.query(f"""CREATE TABLE loans AS SELECT id, md5(id::text) AS name
         FROM generate_series(1, {ROW_COUNT}) id; ANALYZE loans""")
-    with cluster.connect(columnar="prefer") as connection:
+    with cluster.connect_to_reader(columnar="prefer") as connection:
         open_cursors(connection, 2 * memory_limit_mib)
         status = cluster.wait_for_report_field("scan1", "scan")
+        assert status["queries"]
         assert status["query_memory_bytes"] <= memory_limit_mib << 20
