@@ -13,7 +13,7 @@ pub(crate) const MIN_PRESENT_TIME: Duration = Duration::from_secs(3);
 /// Absences add up until a node is present for this long, so that one that keeps crashing is lost.
 const RECOVERY_TIME: Duration = Duration::from_secs(10);
 /// A degraded node still does a part of its work, so it gets this many times `repair_delay` to recover.
-const DEGRADED_DELAY_FACTOR: u32 = 4;
+pub const DEGRADED_DELAY_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct NodeState {

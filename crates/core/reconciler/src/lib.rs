@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use lakeshared_config::{Member, Placement, Role};
 
+pub use crate::detector::DEGRADED_DELAY_FACTOR;
 use crate::detector::Detector;
 pub use crate::shard_plan::{MoveReason, ShardPlan};
 

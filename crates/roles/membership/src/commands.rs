@@ -1,5 +1,6 @@
 //! The operator's changes of the members.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
@@ -7,6 +8,7 @@ use lakeshared_bucket::Bucket;
 use lakeshared_config::{ChangePhase, ClusterConfig, ConfigError, NodeConfig, SHARDED_ROLES};
 use lakeshared_log_client::list_members;
 use lakeshared_monitor::{Health, fetch_node_reports};
+use lakeshared_reconciler::DEGRADED_DELAY_FACTOR;
 use lakeshared_types::FORMAT_VERSION;
 
 use crate::change::Change;
@@ -129,11 +131,13 @@ fn list_target_nodes(
 }
 
 /// Tells whether one of `nodes` has failed, and a repair will be due once the lease has expired.
-/// `failure_time` holds the start of the failure between calls.
+/// Between calls, `failure_time` holds the start of the failure, and `degradation_times` that of each
+/// node that is the only unhealthy follower of its role.
 fn is_repair_due(
     config: &ClusterConfig,
     nodes: &[NodeConfig],
     failure_time: &mut Option<Instant>,
+    degradation_times: &mut BTreeMap<String, Instant>,
 ) -> bool {
     let placement = config.get_placement();
     let followers = Vec::from_iter(placement.list_all_nodes().into_iter().cloned());
@@ -142,9 +146,24 @@ fn is_repair_due(
         (reports.iter())
             .any(|report| report.name == node.name && report.health == Health::Unavailable)
     };
-    if !config.repair.enabled || !nodes.iter().any(has_failed) {
-        *failure_time = None;
+    let is_degraded_alone = |node: &&NodeConfig| {
+        let unhealthy_reports = (reports.iter())
+            .filter(|report| report.role == node.role && report.health != Health::Healthy);
+        (unhealthy_reports.map(|report| (&report.name, report.health)))
+            .eq([(&node.name, Health::Degraded)])
+    };
+    *degradation_times = BTreeMap::from_iter(nodes.iter().filter(is_degraded_alone).map(|node| {
+        let start_time = degradation_times.get(&node.name).copied();
+        (node.name.clone(), start_time.unwrap_or_else(Instant::now))
+    }));
+    if !config.repair.enabled {
         return false;
+    }
+    let has_lost_degraded_node = (degradation_times.values())
+        .any(|time| time.elapsed() / DEGRADED_DELAY_FACTOR >= config.repair.delay);
+    if !nodes.iter().any(has_failed) {
+        *failure_time = None;
+        return has_lost_degraded_node;
     }
     let has_unserved_shard = |role| {
         (placement.list_shards()).any(|shard| {
@@ -155,6 +174,7 @@ fn is_repair_due(
         })
     };
     failure_time.get_or_insert_with(Instant::now).elapsed() + EXPIRY_TIME >= config.repair.delay
+        || has_lost_degraded_node
         || SHARDED_ROLES.into_iter().any(has_unserved_shard)
 }
 
@@ -171,8 +191,8 @@ fn change_nodes(
     }
     let bucket = change.bucket.clone();
     let lease = PLACEMENT_LEASE.acquire(&bucket, timeouts.drain_timeout)?;
-    let mut failure_time = None;
-    let blocks_repair = || is_repair_due(config, &nodes, &mut failure_time);
+    let (mut failure_time, mut degradation_times) = (None, BTreeMap::new());
+    let blocks_repair = || is_repair_due(config, &nodes, &mut failure_time, &mut degradation_times);
     PLACEMENT_LEASE.hold_unless_blocked(&bucket, lease, blocks_repair, || {
         // A step can instead adopt that of the change which held the lease before.
         for _ in 0..MAX_CHANGE_ATTEMPT_COUNT {
