@@ -20,7 +20,7 @@ from harness.cluster import (
     wait_for_node_reports,
     wait_until,
 )
-from harness.hosts import run_deployment
+from harness.hosts import Deployment, run_deployment
 from harness.writer import pause_processes
 
 SERVED_NODES = ["log1", "storage1", "scan1"]
@@ -205,6 +205,14 @@ def test_init_and_create_overwrite_nothing(deployment, tmp_path):
             run_program("lakeshared", "create", "--config", config_path)
     with deployment.connect() as connection:
         assert connection.execute(TOTAL_QUERY).fetchone() == EXPECTED_TOTAL
+
+
+def test_option_sets_a_postgres_setting_of_any_name_and_type(tmp_path):
+    settings = {"max_connections": "150", "lakeshared.columnar": "off", "jit": "false"}
+    options = [f"--option=writer.postgres.{name}={value}" for name, value in settings.items()]
+    deployment = Deployment(tmp_path, 5432)
+    deployment.write_config("--test-store=127.0.2.1", *options)
+    assert settings.items() <= deployment.read_config()["writer"]["postgres"].items()
 
 
 def test_interrupted_creation_can_be_repeated(deployment, tmp_path):

@@ -37,7 +37,12 @@ pub fn override_key(
     text: &str,
 ) -> anyhow::Result<ClusterConfig> {
     let mut document = toml::Table::try_from(config)?;
-    let (section_names, name) = key.rsplit_once('.').unwrap_or(("", key));
+    // The name of a PostgreSQL setting can contain dots, and its value is always a string.
+    let setting_name = key.strip_prefix("writer.postgres.");
+    let (section_names, name) = match setting_name {
+        Some(name) => ("writer.postgres", name),
+        None => key.rsplit_once('.').unwrap_or(("", key)),
+    };
     let mut table = &mut document;
     for section_name in section_names.split_terminator('.') {
         let section = table
@@ -47,7 +52,9 @@ pub fn override_key(
     }
     let value = match table.get(name) {
         Some(toml::Value::String(_)) => text.into(),
-        _ => text.parse().unwrap_or_else(|_| toml::Value::from(text)),
+        _ => (text.parse().ok())
+            .filter(|value: &toml::Value| setting_name.is_none() || value.is_str())
+            .unwrap_or_else(|| text.into()),
     };
     table.insert(name.to_owned(), value);
     document
