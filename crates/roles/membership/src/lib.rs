@@ -22,7 +22,7 @@ pub use commands::{
 pub use doubling::set_shard_count;
 pub use record::{
     ClusterRecord, RECORD_NAME, describe_bucket, load_source_topology, load_topology,
-    load_topology_within, use_bucket,
+    load_topology_within, run_with_placement_updates, use_bucket,
 };
 pub use redundancy::list_redundancy_problems;
 pub use shared_settings::SharedSettings;

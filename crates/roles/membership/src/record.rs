@@ -1,6 +1,7 @@
 //! The object that identifies a cluster and holds its members and its placement.
 
-use std::time::Duration;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError, Record, RetryPolicy, Versioned};
@@ -229,6 +230,34 @@ pub fn load_source_topology(config: &ClusterConfig) -> anyhow::Result<()> {
     })?;
     apply_record(config, &record);
     Ok(())
+}
+
+/// Reloads the topology during `operation`, so that a command's requests follow a repair. It keeps the
+/// layout of the shards, whose manifests the caller can read afterwards.
+pub fn run_with_placement_updates<T>(config: &ClusterConfig, operation: impl FnOnce() -> T) -> T {
+    const POLL_INTERVAL: Duration = Duration::from_secs(2);
+    const READ_TIMEOUT: Duration = Duration::from_secs(5);
+    let layout = config.get_placement().get_layout(config.shard_map);
+    let read_record = |bucket: &Bucket| {
+        let policy = RetryPolicy {
+            deadline: Some(Instant::now() + READ_TIMEOUT),
+            ..RetryPolicy::default()
+        };
+        ClusterRecord::read(&bucket.with_retry_policy(policy), config)
+    };
+    std::thread::scope(|scope| {
+        let (_sender, receiver) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while receiver.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                if let Ok(record) = use_bucket(config, read_record)
+                    && record.value.placement.get_layout(config.shard_map) == layout
+                {
+                    apply_record(config, &record);
+                }
+            }
+        });
+        operation()
+    })
 }
 
 /// Stops retrying after `total_timeout`.

@@ -7,7 +7,7 @@ use anyhow::Context;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::read_manifest;
-use lakeshared_membership::load_topology;
+use lakeshared_membership::{load_topology, run_with_placement_updates};
 use lakeshared_sql_client::{SELECT_SNAPSHOT_LSN, connect_to_writer};
 use lakeshared_storage::count_unimaged_stripes;
 use lakeshared_storage_client::{ClientError, StorageClient};
@@ -20,10 +20,10 @@ pub(super) fn flush_cluster(config: &ClusterConfig, image_all_stripes: bool) -> 
     // An open session would prevent dropping or copying its database.
     drop(writer);
     let lsn: Lsn = row.get::<_, &str>(0).parse()?;
-    match image_all_stripes {
-        true => wait_for_images(config, lsn)?,
-        false => StorageClient::new(config).flush_shards(lsn, false)?,
-    }
+    run_with_placement_updates(config, || match image_all_stripes {
+        true => wait_for_images(config, lsn),
+        false => Ok(StorageClient::new(config).flush_shards(lsn, false)?),
+    })?;
     println!("{lsn}");
     Ok(())
 }

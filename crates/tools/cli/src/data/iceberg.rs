@@ -6,7 +6,7 @@ use anyhow::ensure;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_iceberg::{ColumnOptions, Publication, Snapshot, TableRecord, Warehouse};
-use lakeshared_membership::load_topology;
+use lakeshared_membership::{load_topology, run_with_placement_updates};
 use lakeshared_sql_client::DatabaseSelector;
 use lakeshared_types::Lsn;
 use serde_json::json;
@@ -86,23 +86,25 @@ fn publish_tables(arguments: &PublishArguments) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
     let (warehouse, work_directory) =
         (open_warehouse(&config)?, arguments.work_directory.create()?);
-    let publication = Publication::begin(
-        &config,
-        &warehouse,
-        connect_to_database(
+    let publication = run_with_placement_updates(&config, || {
+        Publication::begin(
             &config,
-            &[Role::Reader],
-            &arguments.database,
-            DatabaseSelector::Name,
-        )?,
-        &arguments.tables,
-        &ColumnOptions {
-            text_columns: arguments.text_columns.clone(),
-            excluded_columns: arguments.excluded_columns.clone(),
-        },
-        arguments.lsn,
-        work_directory.path(),
-    )?;
+            &warehouse,
+            connect_to_database(
+                &config,
+                &[Role::Reader],
+                &arguments.database,
+                DatabaseSelector::Name,
+            )?,
+            &arguments.tables,
+            &ColumnOptions {
+                text_columns: arguments.text_columns.clone(),
+                excluded_columns: arguments.excluded_columns.clone(),
+            },
+            arguments.lsn,
+            work_directory.path(),
+        )
+    })?;
     publication.publish_tables(|table, snapshot_id, copy_reasons| {
         let snapshot = table.snapshots.iter().find(|item| item.id == snapshot_id);
         print_table(&warehouse, table, snapshot);

@@ -8,7 +8,7 @@ use humantime::format_rfc3339_micros;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{LakeError, read_snapshots};
-use lakeshared_membership::{is_backup_bucket, load_source_topology};
+use lakeshared_membership::{is_backup_bucket, load_source_topology, run_with_placement_updates};
 use lakeshared_storage::{HistorySource, InitialShards, RestoreTarget, restore_cluster};
 use lakeshared_types::Lsn;
 
@@ -75,7 +75,8 @@ impl TargetOptions {
         let target = (self.to_lsn.map(RestoreTarget::Lsn))
             .or(self.to_time.map(RestoreTarget::Time))
             .unwrap_or(RestoreTarget::Newest);
-        publish_target(source, target, work_directory).map(|()| target)
+        run_with_placement_updates(source, || publish_target(source, target, work_directory))?;
+        Ok(target)
     }
 
     pub fn open_source(
