@@ -20,12 +20,16 @@ Readers and scan nodes read a value at an LSN at which its row is visible, and a
 
 **Fix.** Patch 0032 fetches such a value once, and tolerates missing chunks only if the row's deletion has committed. Pruning cannot be told from corruption, so an older snapshot still gets the error:
 
-- A rewrite copies the row with its TOAST pointer. `CLUSTER` does not sort recently dead rows that have such pointers.
-- An index build omits the row if the index reads that value, and sets `indcheckxmin`.
-- BRIN leaves the range unsummarized.
+- A rewrite copies the row with its TOAST pointer. `CLUSTER` does not sort a recently dead row whose key reads a TOAST value.
+- An index build omits the row if the predicate, or a key of a row that satisfies it, uses that value other than in a test for NULL, and sets `indcheckxmin`.
+- BRIN leaves the range unsummarized. It fetches the values of live rows in the same way, since `VACUUM` holds no horizon.
+
+**First attempt.** An independent tester (a model) found that it kept every recently dead row with a TOAST pointer out of the sort, and so in memory (172 MiB instead of 15),
+that it omitted rows for `WHERE body IS NOT NULL`, and that `VACUUM` still failed for a row that was deleted during its summarization.
 
 **Rejected.** A different horizon fixes only the first sequence. Dropping the row would turn corruption into a wrong answer.
 
 **Cost.** An index that omits a row is not used by queries until all transactions that are older than its build have ended. A `CLUSTER` that scans this index drops that row.
+That includes expressions that need no chunk, such as `octet_length`, for which BRIN summarization now also fetches the value. Unsorted versions of updated rows stay in memory, as in `VACUUM FULL`.
 
 **Test.** `tests/test_removed_toast_values.py`.

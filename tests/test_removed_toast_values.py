@@ -16,6 +16,12 @@ SCHEMA = """
     ALTER TABLE notes ALTER body SET STORAGE EXTERNAL;
     CREATE INDEX notes_digest ON notes (md5(body));
     INSERT INTO notes SELECT id, 0, repeat(id::text, 12000) FROM generate_series(1, 3) id"""
+# `get_key` waits while another session holds advisory lock 1.
+FUNCTIONS = """
+    CREATE FUNCTION wait_for_lock() RETURNS void LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); PERFORM 1; END';
+    CREATE FUNCTION get_key(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN PERFORM public.wait_for_lock(); RETURN id; END'"""
 SORTING = "SET enable_indexscan = off"
 PARALLEL_BUILD = "ALTER TABLE notes SET (parallel_workers = 2); SET maintenance_work_mem = '256MB'"
 STATEMENTS = {
@@ -36,6 +42,7 @@ def cluster(start_module_cluster):
     cluster = start_module_cluster("--readers=1", "--set=autovacuum=off")
     cluster.query("CREATE EXTENSION pageinspect; CREATE EXTENSION pg_surgery")
     cluster.query("CREATE DATABASE other")
+    cluster.query(FUNCTIONS)
     return cluster
 
 
@@ -73,6 +80,11 @@ def remove_first_value(writer, other_database):
 
     wait_until(vacuum_and_check, "the deleted row's chunks are removed")
     assert count_tuples(writer, "notes", 0) == 3
+
+
+def wait_for_blocked_session(cluster):
+    query = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+    wait_until(lambda: cluster.query(query), "a session waits for the advisory lock")
 
 
 def destroy_first_chunk(connection):
@@ -114,21 +126,14 @@ def test_cluster_succeeds_if_a_later_version_has_an_older_xmax(cluster, writer, 
 
 def test_cluster_succeeds_if_the_horizon_advances_meanwhile(cluster, writer, other_database):
     """The index expression pauses `CLUSTER`, and takes a snapshot that lets it prune more."""
-    writer.execute(
-        """CREATE FUNCTION wait_for_lock() RETURNS void LANGUAGE plpgsql
-            AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); PERFORM 1; END';
-        CREATE FUNCTION get_key(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql
-            AS 'BEGIN PERFORM public.wait_for_lock(); RETURN id; END';
-        CREATE INDEX notes_key ON notes (get_key(id))"""
-    )
+    writer.execute("CREATE INDEX notes_key ON notes (get_key(id))")
     with ThreadPoolExecutor(1) as pool, closing(cluster.connect()) as old_session:
         old_session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         old_session.execute("SELECT pg_advisory_xact_lock(1)")
         writer.execute("DELETE FROM notes WHERE id = 1")
         other_database.execute("BEGIN; SELECT pg_current_xact_id()")
         rewrite = pool.submit(writer.execute, f"{SORTING}; CLUSTER notes USING notes_key")
-        query = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
-        wait_until(lambda: cluster.query(query), "CLUSTER waits for the advisory lock")
+        wait_for_blocked_session(cluster)
         other_database.execute("COMMIT")
         old_session.execute("COMMIT")
         rewrite.result()
@@ -163,12 +168,62 @@ def test_brin_range_is_summarized_later(writer, other_database):
     writer.execute("SELECT brin_desummarize_range('notes_lengths', 0)")
     remove_first_value(writer, other_database)
     summarize = "SELECT brin_summarize_new_values('notes_lengths')"
-    writer.execute(summarize)
+    assert writer.execute(summarize).fetchall() == [(0,)]
     other_database.execute("ROLLBACK")
-    assert writer.execute(summarize).fetchall() == [(1,)]
+    wait_until(lambda: writer.execute(summarize).fetchall() == [(1,)], "the range is summarized")
     writer.execute("SET enable_seqscan = off")
     query = "SELECT id FROM notes WHERE length(body) = 12000 ORDER BY id"
     assert writer.execute(query).fetchall() == [(2,), (3,)]
+
+
+def test_vacuum_summarizes_a_row_that_loses_its_value_meanwhile(cluster, writer):
+    writer.execute(
+        """INSERT INTO notes SELECT id, 0, '' FROM generate_series(4, 600) id;
+        CREATE INDEX notes_lengths ON notes USING brin (get_key(id), length(body))
+            WITH (pages_per_range = 1);
+        SELECT brin_desummarize_range('notes_lengths', 0)"""
+    )
+    toast_table = get_toast_table(writer)
+
+    def vacuum_and_check():
+        deleter.execute(f"VACUUM {toast_table}")
+        return count_tuples(deleter, toast_table, 0) == 0
+
+    with ThreadPoolExecutor(1) as pool, closing(cluster.connect()) as deleter:
+        deleter.execute("SELECT pg_advisory_lock(1)")
+        vacuum = pool.submit(writer.execute, "VACUUM notes")
+        wait_for_blocked_session(cluster)
+        deleter.execute("DELETE FROM notes WHERE id = 1")
+        wait_until(vacuum_and_check, "the deleted row's chunks are removed")
+        deleter.execute("SELECT pg_advisory_unlock(1)")
+        vacuum.result()
+
+
+def test_summarization_reports_a_corrupt_value_of_a_live_row(writer):
+    writer.execute("CREATE INDEX notes_lengths ON notes USING brin (length(body))")
+    writer.execute("SELECT brin_desummarize_range('notes_lengths', 0)")
+    destroy_first_chunk(writer)
+    with pytest.raises(errors.DataCorrupted, match="chunk number"):
+        writer.execute("SELECT brin_summarize_new_values('notes_lengths')")
+
+
+@pytest.mark.parametrize("definition", ["(id) WHERE body IS NOT NULL", "(md5(body)) WHERE id > 1"])
+def test_index_that_does_not_read_the_value_stays_usable(writer, other_database, definition):
+    writer.execute(f"CREATE INDEX notes_partial ON notes {definition}")
+    remove_first_value(writer, other_database)
+    writer.execute("REINDEX INDEX notes_partial")
+    query = "SELECT indcheckxmin FROM pg_index WHERE indexrelid = 'notes_partial'::regclass"
+    assert writer.execute(query).fetchall() == [(False,)]
+
+
+def test_cluster_sorts_deleted_rows_whose_key_is_inline(cluster, writer):
+    """An unsorted version would stay in memory until the sort returns its successor."""
+    with cluster.connect(columnar="off") as old_session:
+        old_session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        writer.execute("DELETE FROM notes WHERE id = 3")
+        writer.execute(f"{SORTING}; CLUSTER notes USING notes_pkey")
+        rows = old_session.execute("SELECT id FROM notes ORDER BY ctid").fetchall()
+    assert rows == [(1,), (2,), (3,)]
 
 
 @pytest.mark.parametrize("name", STATEMENTS)
