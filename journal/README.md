@@ -193,6 +193,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`status --check` passed without redundancy](bug-check-without-redundancy.md)
 - [Closing a cursor put pages of another LSN in a reader's buffers](bug-closed-cursor-buffers.md)
 - [`pg_column_size` of a `numeric` was three bytes too large](bug-column-size.md)
+- [`flush` and other commands waited for nodes whose shards had moved](bug-commands-keep-placement.md)
 - [Compressed keys were expanded outside all memory limits](bug-compressed-keys-memory.md)
 - [Page reads of highly compressed values took gigabytes](bug-compressed-value-page-reads.md)
 - [A correlated top-N with a computed key raised the error of another key](bug-computed-partition-key.md)
@@ -365,6 +366,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A snapshot of nearly 2^31 transactions restarted its reader](bug-old-snapshot-restarts-reader.md)
 - [An omitted column lost its Iceberg field ID](bug-omitted-column-field-id.md)
 - [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
+- [`--option` rejected some PostgreSQL settings](bug-option-postgres-settings.md)
 - [An optional merge exceeded a query's memory](bug-optional-merge-memory.md)
 - [An aggregate ordered by large compressed values exceeds the memory limit](bug-ordered-aggregate-memory.md)
 - [An orphaned backend made the writer node exit](bug-orphaned-backend.md)
@@ -485,6 +487,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Idle snapshots made a scan node exceed its memory](bug-snapshot-views-memory.md)
 - [A join lost the order of a sorted local input](bug-sorted-local-input.md)
 - [Inserts into an SP-GiST index failed after a truncation in place](bug-spgist-page-hints.md)
+- [A failed spill hid another shard's lost spill file](bug-spill-round-skips-shards.md)
 - [`GROUP BY` an expression also grouped by its columns](bug-split-groups.md)
 - [A SQL function on a reader kept its plan across DDL](bug-sql-function-plan.md)
 - [A statement's writes changed the result of its stable function](bug-stable-function-own-writes.md)
