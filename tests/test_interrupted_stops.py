@@ -222,6 +222,31 @@ def test_stop_without_a_log_majority_keeps_unlogged_rows(start_cluster):
     assert cluster.query(COUNT_SESSIONS) == [(1000,)]
 
 
+def test_stop_before_a_majority_has_the_first_record_keeps_unlogged_rows(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=24s")
+    cluster.query(CREATE_SESSIONS)
+    cluster.run_local_command("stop", "writer1")
+    log_offset = len(cluster.read_log("writer1"))
+    with pause_processes([node.pid for node in cluster.list_nodes("storage")]):
+        cluster.start_node("writer1")
+        wait_for_message(cluster, "writer1", "elected", log_offset)
+        cluster.kill_nodes("log1", "log2")
+    wait_for_message(cluster, "writer1", "ready to accept connections", log_offset)
+    cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    assert cluster.query(COUNT_SESSIONS) == [(1000,)]
+
+
+def test_stop_without_the_location_of_a_tablespace_keeps_other_unlogged_rows(start_cluster):
+    cluster = start_cluster(FAST_STORE)
+    cluster.query(CREATE_SESSIONS)
+    link_path = cluster.get_node("writer1").data_directory / "pgdata" / "pg_tblspc" / "99999"
+    link_path.symlink_to("absent")
+    cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    assert cluster.query(COUNT_SESSIONS) == [(1000,)]
+
+
 def test_shutdown_of_only_the_server_without_a_log_majority_keeps_unlogged_rows(start_cluster):
     cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=16s")
     cluster.query(CREATE_SESSIONS)
@@ -558,6 +583,9 @@ def start_standby_without_the_stopped_writer(start_cluster):
 
 def test_writer_that_starts_without_the_stopped_one_keeps_unlogged_rows(start_cluster):
     cluster = start_standby_without_the_stopped_writer(start_cluster)
+    # Each further election would extend the log's history of terms.
+    time.sleep(7)
+    assert "elected" not in cluster.read_log("writer2").partition("waiting for writer1")[2]
     cluster.start_node("writer1")
     assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
     # The stored owner does not delay the failover after a later crash.
@@ -580,6 +608,19 @@ def test_operator_can_give_up_the_rows_of_a_stopped_writer(start_cluster, is_nod
         path.parent.mkdir(parents=True, exist_ok=True)
         path.touch()
     assert query_when_available(cluster, COUNT_SESSIONS) == [(0,)]
+
+
+def test_blocked_upload_is_cancelled_without_a_read_of_the_data_disk(start_cluster):
+    cluster = stop_both_writers_during_store_outage(start_cluster)
+    block_read_of_saved_files(cluster)
+    cluster.set_store_faults()
+    log_offset = len(cluster.read_log("writer1"))
+    cluster.start_node("writer1")
+    wait_for_message(cluster, "writer1", "other writers wait", log_offset)
+    (cluster.get_node("writer1").data_directory / "pgdata" / "lakeshared_shutdown_lsn").unlink()
+    cluster.start_node("writer2")
+    assert query_when_available(cluster, COUNT_SESSIONS) == [(0,)]
+    cluster.kill_nodes("writer1")
 
 
 def test_node_exits_with_a_failure_unless_it_has_uploaded_unlogged_rows(start_cluster):

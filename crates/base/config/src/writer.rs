@@ -43,7 +43,7 @@ pub struct WriterSettings {
 }
 
 impl WriterSettings {
-    /// The environment variable in which the launcher passes the won term to PostgreSQL, as JSON.
+    /// The environment variable that names the JSON file in which PostgreSQL gets the won term.
     pub const HANDOVER_VARIABLE: &str = "LAKESHARED_HANDOVER";
     /// PostgreSQL creates this file in its data directory once its first record is committed.
     pub const LOG_EXTENDED_FILE: &str = "lakeshared_log_extended";

@@ -20,10 +20,6 @@ fn get_lease_expiry() -> Duration {
     Duration::from_nanos(get_shared().positions.lease_expiry.load(SeqCst))
 }
 
-pub(crate) fn has_held_lease() -> bool {
-    !get_lease_expiry().is_zero()
-}
-
 /// Returns whether writes are refused because the log accepts no WAL, although it renews the lease.
 pub fn is_log_stalled() -> bool {
     get_shared().positions.is_log_stalled.load(SeqCst)

@@ -196,6 +196,7 @@ extern "C-unwind" fn initialize_shared_memory() {
 fn create_shared_state(node: &'static NodeContext) -> anyhow::Result<()> {
     launcher_link::take_socket().context("cannot take the launcher's socket")?;
     let variable = WriterSettings::HANDOVER_VARIABLE;
-    let handover = std::env::var(variable).with_context(|| format!("cannot read {variable}"))?;
+    let path = std::env::var(variable).with_context(|| format!("cannot read {variable}"))?;
+    let handover = std::fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?;
     Shared::create(&node.config, serde_json::from_str(&handover)?)
 }

@@ -10,7 +10,8 @@ use lakeshared_types::Lsn;
 use nix::sys::signal::{SigHandler, Signal, signal};
 use pgrx::prelude::*;
 
-use crate::lease::{has_held_lease, wait_for_lease};
+use crate::lease::wait_for_lease;
+use crate::shared::get_shared;
 
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
 static HAS_FINISHED: AtomicBool = AtomicBool::new(false);
@@ -45,7 +46,7 @@ pub(crate) fn has_finished() -> bool {
 pub(crate) extern "C-unwind" fn write_last_checkpoint() {
     // Fails if the streamer never starts. Otherwise the checkpoint waits for a log majority, or for
     // an unconfirmed stop.
-    if !has_held_lease() {
+    if get_shared().positions.first_xid.load(SeqCst) == 0 {
         wait_for_lease();
     }
     let flags =

@@ -26,6 +26,7 @@ use lakeshared_installation::recreate_directory;
 
 pub(crate) const CLUSTER_CONFIG_NAME: &str = "lakeshared.toml";
 pub(crate) const DATA_DIRECTORY_NAME: &str = "pgdata";
+pub(crate) const POSTMASTER_OPTIONS_NAME: &str = "postmaster.opts";
 const STAGING_DIRECTORY_NAME: &str = "saved_files";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(200);

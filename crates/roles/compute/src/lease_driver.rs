@@ -8,8 +8,11 @@ use lakeshared_config::NodeContext;
 use lakeshared_disk::DiskProbe;
 use lakeshared_lease::{Decision, LeaseOwner, Observation, Phase, WriterStatus};
 use lakeshared_log_client::{Leadership, RelayClient, read_boot_clock, spawn_without_signals};
+use lakeshared_types::Lsn;
 use parking_lot::Mutex;
 
+use crate::clean_stop::read_shutdown_lsn;
+use crate::data_directory::DATA_DIRECTORY_NAME;
 use crate::file_watchdog::has_blocked_access;
 use crate::pending_upload::has_pending_upload;
 use crate::postmaster_probe::PostmasterProbe;
@@ -66,6 +69,10 @@ struct State {
     has_upload_priority: bool,
     /// Suspends `has_upload_priority`, which a blocked supervisor cannot clear.
     is_upload_blocked: bool,
+    /// Of the clean stop of the node's previous process, until this one wins a term.
+    stop_lsn: Option<Lsn>,
+    /// Set whenever another writer node reports that it holds a term.
+    has_seen_holder: bool,
     decision: Decision,
 }
 
@@ -97,6 +104,8 @@ impl LeaseDriver {
                 first_campaign_time: read_boot_clock() + FIRST_STATUS_TIMEOUT,
                 has_upload_priority: has_pending_upload(node),
                 is_upload_blocked: false,
+                stop_lsn: read_shutdown_lsn(&node.data_directory.join(DATA_DIRECTORY_NAME)),
+                has_seen_holder: false,
                 decision: Decision::default(),
             }),
         });
@@ -134,6 +143,11 @@ impl LeaseDriver {
         is_recent(state.possible_peer_time) || read_boot_clock() < state.first_campaign_time
     }
 
+    /// Returns whether another writer node has held a term since this one last won an election.
+    pub(crate) fn has_seen_holder(&self) -> bool {
+        self.state.lock().has_seen_holder
+    }
+
     /// Tells the holder of the lease that this standby is not merely cut off.
     pub(crate) fn announce_exit(&self) {
         let mut state = self.state.lock();
@@ -151,6 +165,7 @@ impl LeaseDriver {
         let leadership = Arc::new(leadership);
         let state = &mut *self.state.lock();
         (state.phase, state.leadership) = (Phase::Fetching, Some(leadership.clone()));
+        (state.stop_lsn, state.has_seen_holder) = (None, false);
         self.run_step(state);
         HeldTerm {
             driver: self.clone(),
@@ -215,7 +230,9 @@ impl LeaseDriver {
         // While the lease holds the others off, their campaigns need no further delay.
         let has_lease = leadership.is_some_and(|term| term.has_recent_renewal())
             && !state.decision.abandons_term();
-        state.has_upload_priority &= !peer_statuses.iter().any(|status| status.holds_term());
+        let has_holder = peer_statuses.iter().any(|status| status.holds_term());
+        state.has_upload_priority &= !has_holder;
+        state.has_seen_holder |= has_holder;
         let is_upload_blocked = state.has_upload_priority
             && !has_lease
             && (self.disk_probe.has_disk_failed() || has_blocked_access());
@@ -223,7 +240,7 @@ impl LeaseDriver {
             tracing::error!(
                 "a disk blocks the upload of unlogged relations; other writers can start"
             );
-            start_cancelling_upload(&self.node);
+            start_cancelling_upload(&self.node, state.stop_lsn);
         }
         state.is_upload_blocked = is_upload_blocked;
         let observation = Observation {

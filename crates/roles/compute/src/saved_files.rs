@@ -178,6 +178,10 @@ fn find_valid_stop(
     stop.map_or(Ok(None), read_first_part)
 }
 
+pub(crate) fn has_saved_files(bucket: &Bucket, handover: &Handover) -> Result<bool, BucketError> {
+    Ok(find_valid_stop(bucket, handover)?.is_some())
+}
+
 pub(crate) fn read_unconfirmed_stop(root: &Path) -> Option<UnconfirmedStop> {
     serde_json::from_slice(&std::fs::read(root.join(UnconfirmedStop::FILE_NAME)).ok()?).ok()
 }
@@ -207,7 +211,7 @@ fn list_database_files(root: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
     let mut paths = BTreeSet::from_iter(list_files(root, "base")?);
     for tablespace in root.join("pg_tblspc").read_dir()? {
         let location = tablespace?.path();
-        if !location.metadata()?.is_dir() {
+        if !location.try_exists()? || !location.metadata()?.is_dir() {
             continue;
         }
         // Other entries of a location, such as `lost+found`, can be unreadable.

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use lakeshared_config::UploadOwner;
 
-use crate::clean_stop::{check_unlogged_relations, has_extended_log};
-use crate::data_directory::DATA_DIRECTORY_NAME;
+use crate::clean_stop::check_unlogged_relations;
+use crate::data_directory::{DATA_DIRECTORY_NAME, POSTMASTER_OPTIONS_NAME};
 use crate::file_watchdog::ACCESS_TIMEOUT;
 use crate::pending_upload::RECORD_FILE_NAME;
 
@@ -47,9 +47,9 @@ pub fn check_stop_result(node_directory: &Path) -> Result<(), UnsavedRelations> 
             false => UnsavedRelations::Pending,
         });
     }
-    // Until the log is extended, the files of the previous stop stay valid.
+    // One log node's copy of the server's first record can outdate the files of the previous stop.
     let is_lost = path.join(UNSAVED_FILE_NAME).exists()
-        && has_extended_log(&path)
+        && path.join(POSTMASTER_OPTIONS_NAME).exists()
         && check_unlogged_relations(&path, ACCESS_TIMEOUT).unwrap_or(true);
     match is_lost {
         true => Err(UnsavedRelations::Lost),

@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use lakeshared_bucket::RetryPolicy;
+use lakeshared_bucket::{Bucket, RetryPolicy};
 use lakeshared_config::{NodeContext, Role, Topology, WriterSettings};
 use lakeshared_disk::{DiskProbe, measure_disk_space};
 use lakeshared_lease::Phase;
-use lakeshared_log_client::{Leadership, announce_term, read_boot_clock};
+use lakeshared_log_client::{Handover, Leadership, announce_term, read_boot_clock};
 use lakeshared_writer_cache::StandbyCache;
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
@@ -22,8 +22,9 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use crate::access_rules::ImportedAccessRules;
 use crate::clean_stop;
 use crate::data_directory::{
-    CLUSTER_CONFIG_NAME, DATA_DIRECTORY_NAME, StartState, remove_system_settings,
-    replace_settings_files, write_configuration, write_topology,
+    CLUSTER_CONFIG_NAME, DATA_DIRECTORY_NAME, POSTMASTER_OPTIONS_NAME, StartState,
+    remove_system_settings, replace_file, replace_settings_files, write_configuration,
+    write_topology,
 };
 use crate::file_watchdog::monitor_disk_access;
 use crate::lease_driver::{HeldTerm, LeaseDriver};
@@ -34,7 +35,7 @@ use crate::saved_files::read_unconfirmed_stop;
 use crate::server::Server;
 use crate::settings::{LIBRARIES_SETTING, build_library_list};
 use crate::stop_result::check_stop_result;
-use crate::upload_owner::request_owner_record;
+use crate::upload_owner::{MissingUpload, request_owner_record};
 use lakeshared_installation::{Installation, run_to_completion};
 
 const READER_ARGUMENTS: [&str; 3] = [
@@ -53,8 +54,10 @@ const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_FREE_BYTES: u64 = 32 << 20;
 /// Long enough for a standby to win the election.
 const RESTART_DELAY: Duration = Duration::from_secs(2);
-/// Between the campaigns of a writer that waits for the upload of a stopped one.
-const MISSING_UPLOAD_DELAY: Duration = Duration::from_secs(5);
+/// A stop waits this long for the commit of a starting server's first record.
+const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The history of terms can exceed the size limit of an environment variable.
+const HANDOVER_FILE_NAME: &str = "lakeshared_handover.json";
 /// A fault can end single starts, but this many in a row have a cause that a restart keeps.
 const MAX_FAILED_START_COUNT: u32 = 5;
 /// A start that fails later than this was waiting for another node.
@@ -334,13 +337,7 @@ impl Supervisor<'_> {
                         return Ok(Some((term, start_state)));
                     };
                     term.release_lease();
-                    tracing::error!(
-                        "waiting for {0}, which stopped without uploading its unlogged relations; start {0}, \
-                         or create the empty object {1} to start with empty unlogged tables",
-                        upload.owner_name,
-                        upload.cancellation_name
-                    );
-                    self.delay_restart(MISSING_UPLOAD_DELAY)?;
+                    self.wait_for_upload(upload, &handover)?;
                 }
                 // Another writer has won, or this one has resigned.
                 Ok(Some(None)) => term.release_lease(),
@@ -351,6 +348,29 @@ impl Supervisor<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// Does not campaign meanwhile, because each election extends the history of terms. Returns also
+    /// if the node must stop.
+    fn wait_for_upload(&self, upload: &MissingUpload, handover: &Handover) -> anyhow::Result<()> {
+        tracing::error!(
+            "waiting for {0}, which stopped without uploading its unlogged relations; start {0}, \
+                         or create the empty object {1} to start with empty unlogged tables",
+            upload.owner_name,
+            upload.cancellation_name
+        );
+        let bucket = Bucket::connect(&self.node.config.object_store)?;
+        while self.delay_restart()? == Outcome::Restart
+            && !(self.lease_driver.as_ref()).is_some_and(|driver| driver.has_seen_holder())
+        {
+            let (upload, bucket, handover) = (upload.clone(), bucket.clone(), handover.clone());
+            match self.run_on_thread(move |_| upload.is_resolved(&bucket, &handover)) {
+                Ok(Some(false)) => {}
+                Ok(_) => break,
+                Err(error) => tracing::warn!("cannot check for the upload: {error:#}"),
+            }
+        }
+        Ok(())
     }
 
     /// Returns `None` if the node must stop before `action` has finished.
@@ -466,7 +486,10 @@ impl Supervisor<'_> {
                 "PostgreSQL's shutdown timed out"
             );
             // A starting server has no streamer yet, which the last checkpoint needs.
-            if clean_stop::has_extended_log(path) {
+            if clean_stop::has_extended_log(path)
+                || (start_time.elapsed() > FIRST_COMMIT_TIMEOUT
+                    && term.leadership.get_streamer_report().is_some())
+            {
                 server.request_shutdown()?;
             }
             std::thread::sleep(POLL_INTERVAL);
@@ -485,7 +508,7 @@ impl Supervisor<'_> {
 
     /// Returns whether the postmaster has loaded its libraries and opened its port.
     fn has_postmaster_started(&self) -> bool {
-        self.data_directory.join("postmaster.opts").exists()
+        self.data_directory.join(POSTMASTER_OPTIONS_NAME).exists()
     }
 
     /// Returns whether the settings or the access rules have changed.
@@ -558,11 +581,11 @@ impl Supervisor<'_> {
             return Err(error);
         }
         tracing::warn!("{error:#}; retrying in {RESTART_DELAY:?}");
-        self.delay_restart(RESTART_DELAY)
+        self.delay_restart()
     }
 
-    fn delay_restart(&self, delay: Duration) -> anyhow::Result<Outcome> {
-        let retry_time = Instant::now() + delay;
+    fn delay_restart(&self) -> anyhow::Result<Outcome> {
+        let retry_time = Instant::now() + RESTART_DELAY;
         let result = self.wait_until(|| Ok((Instant::now() >= retry_time).then_some(())))?;
         Ok(result.map_or(Outcome::Stop, |()| Outcome::Restart))
     }
@@ -618,8 +641,12 @@ impl Supervisor<'_> {
         match leadership {
             Some(leadership) => {
                 let handover = serde_json::to_string(&leadership.get_handover())?;
+                replace_file(&self.data_directory, HANDOVER_FILE_NAME, &handover, 0o644)?;
                 command.stdin(OwnedFd::from(leadership.open_link()?));
-                command.env(WriterSettings::HANDOVER_VARIABLE, handover)
+                command.env(
+                    WriterSettings::HANDOVER_VARIABLE,
+                    access_path.join(HANDOVER_FILE_NAME),
+                )
             }
             None => command.args(READER_ARGUMENTS),
         };

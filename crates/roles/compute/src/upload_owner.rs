@@ -7,19 +7,39 @@ use std::path::Path;
 
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::{NodeContext, UploadOwner};
+use lakeshared_lake::read_live_roots;
 use lakeshared_log_client::{Handover, LogRecord, spawn_without_signals};
 use lakeshared_pgstate::SystemState;
+use lakeshared_types::{Lsn, ShardId};
 
 use crate::clean_stop::read_shutdown_lsn;
 use crate::data_directory::{DATA_DIRECTORY_NAME, replace_file};
 use crate::pending_upload::RETRY_DELAY;
-use crate::saved_files::format_cancellation_name;
+use crate::saved_files::{format_cancellation_name, has_saved_files};
 
 /// The saved files that a starting writer lacks.
+#[derive(Clone)]
 pub(crate) struct MissingUpload {
     pub(crate) owner_name: String,
     /// Other writers start without the files once this object exists.
     pub(crate) cancellation_name: String,
+}
+
+impl MissingUpload {
+    /// Returns whether the files are uploaded, cancelled or outdated since the election of `handover`.
+    pub(crate) fn is_resolved(&self, bucket: &Bucket, handover: &Handover) -> anyhow::Result<bool> {
+        Ok(has_saved_files(bucket, handover)?
+            || has_object(bucket, &self.cancellation_name)?
+            || (read_live_roots(bucket, &[ShardId(0)])?.iter())
+                .any(|root| root.covered_lsn > handover.get_log_end()))
+    }
+}
+
+fn has_object(bucket: &Bucket, name: &str) -> Result<bool, BucketError> {
+    match bucket.get_object(name) {
+        Err(BucketError::NotFound { .. }) => Ok(false),
+        result => result.map(|_| true),
+    }
 }
 
 /// Makes the shutdown of the server in `data_directory` log `node` as the owner.
@@ -53,22 +73,20 @@ pub(crate) fn find_missing_upload(
     }
     let log_id = LogRecord::read(bucket)?.log_id;
     let cancellation_name = format_cancellation_name(handover.get_log_end(), log_id);
-    match bucket.get_object(&cancellation_name) {
-        Ok(_) => Ok(None),
-        Err(BucketError::NotFound { .. }) => Ok(Some(MissingUpload {
-            owner_name: owner.node_name,
-            cancellation_name,
-        })),
-        Err(error) => Err(error.into()),
-    }
+    let is_missing = !has_object(bucket, &cancellation_name)?;
+    Ok(is_missing.then_some(MissingUpload {
+        owner_name: owner.node_name,
+        cancellation_name,
+    }))
 }
 
 /// Lets other writers start without the files of the last stop of `node`. It does not block.
-pub(crate) fn start_cancelling_upload(node: &NodeContext) {
+/// Without `stop_lsn`, it needs the data disk.
+pub(crate) fn start_cancelling_upload(node: &NodeContext, stop_lsn: Option<Lsn>) {
     let store_config = node.config.object_store.clone();
     let data_directory = node.data_directory.join(DATA_DIRECTORY_NAME);
     let put_cancellation = move || {
-        let Some(lsn) = read_shutdown_lsn(&data_directory) else {
+        let Some(lsn) = stop_lsn.or_else(|| read_shutdown_lsn(&data_directory)) else {
             return Ok(());
         };
         let bucket = Bucket::connect(&store_config)?;
