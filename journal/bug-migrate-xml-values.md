@@ -20,11 +20,14 @@ The schema's dump changes constants in the same way, and with them generated col
 
 The bytes of a composite type, a range or an array also contain OIDs, which differ between servers. The command walks them by the layouts in the catalogs, and compares only the inner values.
 
-Further testers (models) found two gaps:
+Further testers (models) found these gaps:
 
 | Gap | Fix |
 |---|---|
 | The copy filled an index with a function whose constant had changed. After the function's repair, the cut-over succeeded, and a query through that index returned 0 rows instead of 20 | `start` records whether all constants were exact before the copy. Unless they were, the cut-over rebuilds the indexes that call users' functions, and compares generated columns even with `--comparison-jobs 0` |
+| That rebuild was skipped if the repair had removed the source's last such constant, and it failed for a function that reads a table with row security | The record of a changed constant suffices, and the rebuild has `row_security = on`, like the copy |
+| A generated `jsonpath` column kept the value of the changed constant, whose text and checksum are the same | After a repair, both servers count the generated values with an inexact text form |
+| A function with a `json` argument was not compared, because PostgreSQL 14 and 17 print its address differently | Addresses omit `pg_catalog` and quotation marks |
 | PostgreSQL 14 prints the `jsonpath` `(1).abs()` as `1.abs()`, which version 17 rejects, so `start` failed after `check` had passed | `check` tests the rows for that syntax, and has the writer parse the dump's `jsonpath` and `jsonpath[]` literals. For one inside another type, `start` still fails with the parser's error, before it copies anything |
 
 **Rejected.** Casting a whole column's text back to its type would run the constraints of users' domains as a superuser. Hashing the binary form fails for `seg`, which has none.
@@ -34,4 +37,4 @@ Binary replication is no alternative, because `xml_send` also rewrites the decla
 
 **Test.** `test_xml_values_that_the_copy_would_change_are_refused`, `test_check_names_each_column_with_an_inexact_text_form`, `test_cut_over_refuses_a_constant_that_the_dump_has_changed`,
 `test_cut_over_refuses_a_value_with_an_inexact_text_form`, `test_cut_over_refuses_a_changed_constant_inside_another_type`, `test_index_is_rebuilt_after_the_repair_of_a_constant_of_its_function` and
-`test_generated_column_is_compared_after_the_repair_of_a_constant` in `tests/test_migrate_schemas.py`. The tests have no PostgreSQL 14, so its syntax was checked with a separate script.
+`test_generated_column_is_compared_after_the_repair_of_a_constant`, with the tests beside them, in `tests/test_migrate_schemas.py`. The tests have no PostgreSQL 14, so its cases were checked with separate scripts.

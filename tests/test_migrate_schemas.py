@@ -518,6 +518,44 @@ def test_index_is_rebuilt_after_the_repair_of_a_constant_of_its_function(cluster
         assert run_sql(make_conninfo(migration.target, options=options), query) == [(1,)]
 
 
+def test_index_is_rebuilt_after_a_repair_that_removes_the_constant(cluster, stock_dsn):
+    """The function of the second index reads a table with row security."""
+    schema = f"""CREATE ROLE auditor; GRANT ALL ON SCHEMA public TO auditor; SET ROLE auditor;
+        {UNBALANCED_FUNCTION} CREATE TABLE loans (id int PRIMARY KEY, body jsonb);
+        INSERT INTO loans VALUES (1, '{{"paid": 0, "due": 9}}');
+        CREATE TABLE rates (id int PRIMARY KEY); CREATE POLICY all_rows ON rates USING (true);
+        ALTER TABLE rates ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE FUNCTION get_rate(int) RETURNS int IMMUTABLE LANGUAGE sql
+            AS 'SELECT id FROM public.rates WHERE id = $1';
+        CREATE INDEX ON loans (is_unbalanced(body)); CREATE INDEX ON loans (get_rate(id))"""
+    migration = Migration(cluster, stock_dsn, "removed_constant", schema)
+    migration.run_command("start")
+    function = UNBALANCED_FUNCTION.replace("RETURN ", "LANGUAGE sql AS $$SELECT ")
+    for dsn in [migration.source, migration.target]:
+        run_sql(dsn, function.replace(";", "$$"))
+    migration.run_command("cut-over", "--ignore-schema-changes")
+    options = "-c enable_seqscan=off -c lakeshared.columnar=off"
+    query = "SELECT id FROM loans WHERE is_unbalanced(body)"
+    assert run_sql(make_conninfo(migration.target, options=options), query) == [(1,)]
+
+
+def test_generated_value_with_the_same_text_is_compared_after_a_repair(cluster, stock_dsn):
+    function = """CREATE OR REPLACE FUNCTION get_rule(kind int) RETURNS jsonpath IMMUTABLE
+        RETURN CASE kind WHEN 1 THEN '$ ? ((@.paid - @.due).abs() > 5)'::jsonpath END;"""
+    schema = f"""{function} CREATE TABLE rules (id int PRIMARY KEY,
+            rule jsonpath GENERATED ALWAYS AS (get_rule(id)) STORED);
+        CREATE INDEX ON rules ((get_rule(id) IS NULL)); INSERT INTO rules VALUES (1), (2)"""
+    migration = Migration(cluster, stock_dsn, "generated_path", schema)
+    migration.run_command("start")
+    run_sql(migration.target, function)
+    with pytest.raises(RuntimeError, match=r"public\.rules differ: .* generated column"):
+        migration.run_command("cut-over")
+    run_sql(migration.target, "UPDATE rules SET id = id")
+    migration.run_command("cut-over")
+    query = """SELECT '{"paid": 0, "due": 9}'::jsonb @? rule FROM rules ORDER BY id"""
+    migration.check_equal_rows(query)
+
+
 def test_index_is_kept_if_the_dump_has_changed_no_constant(cluster, stock_dsn):
     schema = """CREATE FUNCTION is_due(body jsonb) RETURNS bool IMMUTABLE RETURN body @? '$.due';
         CREATE TABLE loans (id int PRIMARY KEY, body jsonb);

@@ -152,12 +152,41 @@ impl Migration {
         checks: &TextFormChecks,
         job_count: usize,
     ) -> anyhow::Result<Vec<Checksum>> {
-        compute_checksums(tables, Some(checks), job_count, |table, script| match table
-            .has_planned_user_code
-        {
+        compute_checksums(tables, Some(checks), job_count, |table, script| {
+            self.query_source_table(barrier, table, script)
+        })
+    }
+
+    fn query_source_table(
+        &self,
+        barrier: &WriteBarrier,
+        table: &Table,
+        script: &str,
+    ) -> anyhow::Result<String> {
+        match table.has_planned_user_code {
             true => barrier.query_without_expressions(table.oid, script),
             false => self.source.run_script(script),
-        })
+        }
+    }
+
+    /// A generated value that has come from a changed constant has the same text as the source's, and so
+    /// the same checksum. But only the cluster's equals the value that this text denotes.
+    pub(crate) fn compare_generated_text_forms(
+        &self,
+        barrier: &WriteBarrier,
+    ) -> anyhow::Result<()> {
+        let checks = TextFormChecks::read_generated(&self.source)?;
+        for table in self.list_logged_tables()? {
+            if let Some(query) = checks.build_count_query(&table) {
+                ensure!(
+                    self.query_source_table(barrier, &table, &query)?.trim()
+                        == self.target.run_script(&query)?.trim(),
+                    "the rows of table {} differ: the cluster has computed a generated column with a changed constant; UPDATE that column's inputs there",
+                    table.display_name
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Returns the source's checksums.

@@ -228,6 +228,9 @@ impl<'a> CutOver<'a> {
             });
             migration.compare_tables(&barrier, &tables, 1)?;
         }
+        if can_have_used_changed_function {
+            migration.compare_generated_text_forms(&barrier)?;
+        }
         let schema_hash = hash_schema(&migration.dump_schema()?);
         barrier.check_no_clients()?;
         // No lock stops `nextval`, so the sequences come last.

@@ -24,7 +24,7 @@ const REBUILD_FUNCTION_INDEXES: &str = "
 /// The constants in one object of the schema that contain a type with an inexact text form.
 #[derive(Deserialize)]
 struct ObjectConstants {
-    /// It is the same on both servers.
+    /// It is the same on both servers. Objects whose names differ only in quotation marks share it.
     address: String,
     description: String,
     /// The OID of each one's type, and its bytes.
@@ -83,9 +83,10 @@ impl Migration {
 
     /// Returns the descriptions of the objects in which the cluster lacks a constant of the source.
     pub(crate) fn list_changed_constants(&self) -> anyhow::Result<Vec<String>> {
-        let copies = self.target.read_schema_constants()?.into_iter();
-        let copied_values =
-            BTreeMap::from_iter(copies.map(|copy| (copy.address, copy.base_values)));
+        let mut copied_values = BTreeMap::<String, BTreeSet<Vec<u8>>>::new();
+        for copy in self.target.read_schema_constants()? {
+            (copied_values.entry(copy.address).or_default()).extend(copy.base_values);
+        }
         let mut objects = self.source.read_schema_constants()?;
         objects.retain(|object| {
             (copied_values.get(&object.address))
@@ -99,7 +100,10 @@ impl Migration {
     /// Whether the cluster can have computed index entries or generated columns with a function that
     /// used another constant than the source's, of its own or of a view.
     pub(crate) fn can_have_used_changed_function(&self, record: &Record) -> anyhow::Result<bool> {
-        Ok(!record.has_exact_constants && !self.source.read_schema_constants()?.is_empty())
+        match record.has_exact_constants {
+            Some(has_exact_constants) => Ok(!has_exact_constants),
+            None => Ok(!self.source.read_schema_constants()?.is_empty()),
+        }
     }
 }
 
@@ -119,8 +123,8 @@ impl Attempt {
 
     pub(crate) fn set_has_exact_constants(&self, has_exact_constants: bool) -> anyhow::Result<()> {
         match self.migration.find_subscription()? {
-            Some(mut item) if item.record.has_exact_constants != has_exact_constants => {
-                item.record.has_exact_constants = has_exact_constants;
+            Some(mut item) if item.record.has_exact_constants != Some(has_exact_constants) => {
+                item.record.has_exact_constants = Some(has_exact_constants);
                 self.run_script(&item.record.build_comment_statement(&item.name))
             }
             _ => Ok(()),
@@ -130,6 +134,7 @@ impl Attempt {
     /// The cut-over fills the indexes of unlogged tables and materialized views anyway.
     pub(crate) fn rebuild_function_indexes(&self) -> anyhow::Result<()> {
         let target = self.get_asynchronous_target().with_default_formats();
+        let target = target.with_options("--row_security=on");
         target.run_script(REBUILD_FUNCTION_INDEXES).map(drop)
     }
 }

@@ -17,7 +17,10 @@ WITH trees (classid, objid, tree) AS (
         FROM pg_type WHERE oid < 10000 AND oid IN ($1)
     ), 'g') AS captures FROM trees
 )
-SELECT pg_identify_object_as_address(classid, objid, 0)::text AS address, pg_describe_object(classid, objid, 0) AS description,
+-- Versions differ in the keywords that they quote in a type's name, and only 17 omits the schema of json.
+SELECT (SELECT json_build_array(type, ARRAY(SELECT regexp_replace(unnest(object_names || object_args), '"|^pg_catalog\.', '', 'g')))::text
+        FROM pg_identify_object_as_address(classid, objid, 0)) AS address,
+    pg_describe_object(classid, objid, 0) AS description,
     -- Whether the bytes are signed depends on the processor.
     json_agg(json_build_array(captures[1]::int8, ARRAY(SELECT unnest(string_to_array(captures[2], ' '))::int & 255))) AS constants
 FROM constants WHERE captures[1]::oid IN ($1) GROUP BY classid, objid

@@ -135,7 +135,7 @@ impl Migration {
             source_start_time: Some(self.read_source_start_time()?),
             schema_hash: hash_schema(&schema),
             properties_hash: Some(properties_hash),
-            has_exact_constants: false,
+            has_exact_constants: None,
             has_copied_read_only: read_only == Some(true),
             completion: None,
         };

@@ -46,8 +46,8 @@ pub(crate) struct Record {
     /// `SET UNLOGGED`, and the rows that it has received until `SET LOGGED` are not replicated.
     pub(crate) file_nodes: Option<BTreeMap<u32, u32>>,
     /// The dump has changed no constant of the schema, so none can have been repaired after the copy.
-    #[serde(default)]
-    pub(crate) has_exact_constants: bool,
+    /// It is `None` if no command has compared them.
+    pub(crate) has_exact_constants: Option<bool>,
     /// `start` has copied the database's `default_transaction_read_only`.
     pub(crate) has_copied_read_only: bool,
     pub(crate) completion: Option<Completion>,

@@ -22,6 +22,7 @@ struct ColumnCheck {
     condition: String,
     /// The condition finds a `jsonpath` that PostgreSQL 14 prints in another syntax than the cluster.
     tests_old_syntax: bool,
+    is_generated: bool,
 }
 
 impl ColumnCheck {
@@ -64,11 +65,28 @@ pub(crate) struct TextFormChecks {
 }
 
 impl TextFormChecks {
+    /// For the columns that are copied.
     pub(crate) fn read(source: &Server) -> anyhow::Result<TextFormChecks> {
+        TextFormChecks::read_matching(source, |check| !check.is_generated)
+    }
+
+    /// For generated columns. Their expressions are valid on both servers.
+    pub(crate) fn read_generated(source: &Server) -> anyhow::Result<TextFormChecks> {
+        let source = source.with_options("--quote_all_identifiers=on");
+        TextFormChecks::read_matching(&source, |check| {
+            check.is_generated && !check.tests_old_syntax
+        })
+    }
+
+    fn read_matching(
+        source: &Server,
+        filter: fn(&ColumnCheck) -> bool,
+    ) -> anyhow::Result<TextFormChecks> {
         // The estimates of a recursive query would start a compilation that takes longer than the query.
         let source = source.with_options("--jit=off");
         let mut checks_by_table = BTreeMap::<u32, Vec<ColumnCheck>>::new();
-        for check in source.query_rows::<ColumnCheck>(include_str!("text_forms.sql"))? {
+        let all_checks = source.query_rows::<ColumnCheck>(include_str!("text_forms.sql"))?;
+        for check in all_checks.into_iter().filter(filter) {
             let checks = checks_by_table.entry(check.table_oid).or_default();
             checks.push(check);
         }
@@ -87,6 +105,17 @@ impl TextFormChecks {
         let branches = (checks.iter().enumerate())
             .map(|(index, check)| format!("WHEN {} THEN {index} ", check.build_row_condition()));
         format!("min(CASE {} END)", String::from_iter(branches))
+    }
+
+    /// Returns a query for the number of rows of `table` that fail each check.
+    pub(crate) fn build_count_query(&self, table: &Table) -> Option<String> {
+        let counts = (self.checks_by_table.get(&table.oid)?.iter())
+            .map(|check| format!("count(*) FILTER (WHERE {})", check.build_row_condition()));
+        Some(format!(
+            "SELECT ARRAY[{}] FROM ONLY {}",
+            Vec::from_iter(counts).join(", "),
+            table.quote_name()
+        ))
     }
 
     /// `index` is a result of [`Self::build_aggregate`].

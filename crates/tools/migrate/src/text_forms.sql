@@ -1,4 +1,4 @@
--- Each copied column whose type contains a type with an inexact text form, and the condition that is
+-- Each column whose type contains a type with an inexact text form, and the condition that is
 -- true for a row in which the copy would change such a value.
 WITH RECURSIVE domains (type_oid, ancestor_oid) AS (
     SELECT oid, typbasetype FROM pg_type WHERE typtype = 'd'
@@ -37,7 +37,8 @@ WITH RECURSIVE domains (type_oid, ancestor_oid) AS (
     FROM paths JOIN components ON component_oid = paths.type_oid
 )
 SELECT attrelid::int8 AS table_oid, quote_ident(attname) AS name, format_type(atttypid, atttypmod) AS type_name,
-    format_type(base_oid, -1) AS base_type_name, expressions, condition, tests_old_syntax
+    format_type(base_oid, -1) AS base_type_name, expressions, condition, tests_old_syntax,
+    attgenerated <> '' AS is_generated
 FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid JOIN paths ON type_oid = atttypid
 JOIN (
     SELECT *, false AS tests_old_syntax FROM base_types
@@ -45,4 +46,4 @@ JOIN (
     SELECT 'jsonpath'::regtype, $$regexp_replace(value::text, '"([^"\\]|\\.)*"', '""', 'g') ~ '[0-9](\.[^0-9]|[?[])'$$, true
     WHERE current_setting('server_version_num')::int < 150000
 ) conditions ON conditions.type_oid = base_oid
-WHERE relkind = 'r' AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attrelid, attnum, expressions, tests_old_syntax
+WHERE relkind = 'r' AND attnum > 0 AND NOT attisdropped ORDER BY attrelid, attnum, expressions, tests_old_syntax
