@@ -143,16 +143,20 @@ def test_slot_without_its_publication_counts_as_lost(cluster, stock_dsn):
     assert run_sql(migration.source, COUNT_REPLICATION_OBJECTS) == [(0,)]
 
 
-def synchronize_replication_slot(migration, standby_dsn):
-    """Makes the migration's slot a failover slot, and waits until the standby has a copy."""
-    [(name,)] = run_sql(
-        migration.source, "SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical'"
-    )
+def enable_failover(migration, name):
     run_sql(migration.target, f"ALTER SUBSCRIPTION {name} DISABLE")
     query = f"SELECT 1 FROM pg_replication_slots WHERE slot_name = '{name}' AND NOT active"
     wait_until(lambda: run_sql(migration.source, query), "the slot is inactive")
     run_sql(migration.target, f"ALTER SUBSCRIPTION {name} SET (failover)")
     run_sql(migration.target, f"ALTER SUBSCRIPTION {name} ENABLE")
+
+
+def synchronize_replication_slot(migration, standby_dsn):
+    """Makes the migration's slot a failover slot, and waits until the standby has a copy."""
+    [(name,)] = run_sql(
+        migration.source, "SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical'"
+    )
+    enable_failover(migration, name)
 
     def try_slot_synchronization():
         run_sql(migration.source, "SELECT pg_log_standby_snapshot()")
@@ -230,3 +234,14 @@ def test_comparison_is_skipped_only_for_the_postmaster_of_the_start(cluster, sto
             migration.run_command("cut-over", "--comparison-jobs=0")
         run_sql(migration.target, "DELETE FROM payments WHERE id = 100")
     migration.run_command("cut-over", "--comparison-jobs=0")
+
+
+def test_comparison_is_never_skipped_with_a_failover_slot(cluster, stock_dsn):
+    migration = Migration(cluster, stock_dsn, "failover_slot", SCHEMA)
+    migration.run_command("start")
+    [(name,)] = run_sql(migration.source, "SELECT pubname FROM pg_publication")
+    enable_failover(migration, name)
+    run_sql(migration.target, "INSERT INTO payments VALUES (100)")
+    with pytest.raises(RuntimeError, match=r"table public\.payments differ"):
+        migration.run_command("cut-over", "--comparison-jobs=0")
+    migration.run_command("cancel")
