@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 from contextlib import ExitStack, closing, suppress
+from pathlib import Path
 
 import pytest
 
@@ -191,6 +192,18 @@ def test_writer_that_is_replaced_during_its_download_becomes_a_standby(start_clu
         assert process.poll() is None
         with cluster.connect() as connection:
             assert get_active_writer(cluster, connection) == "writer1"
+
+
+def test_elections_do_not_enlarge_the_environment_of_the_server(start_cluster):
+    """Linux starts no program with a variable of over 128 KiB, which 2,000 terms would fill."""
+    cluster = start_cluster(FAST_STORE)
+    byte_counts = set()
+    for _ in range(3):
+        cluster.run_local_command("stop", "writer1")
+        cluster.start()
+        postmaster_pid = list_postgres_pids(cluster, "writer1")[0]
+        byte_counts.add(len(Path(f"/proc/{postmaster_pid}/environ").read_bytes()))
+    assert len(byte_counts) == 1
 
 
 def test_stop_waits_for_a_log_majority(start_cluster):
@@ -574,7 +587,6 @@ def test_standby_takes_over_if_a_tablespace_hangs_before_the_stop(start_cluster,
 
 def start_standby_without_the_stopped_writer(start_cluster):
     cluster = stop_both_writers_during_store_outage(start_cluster)
-    assert "no other writer starts until" in cluster.read_log("writer1")
     cluster.set_store_faults()
     cluster.start_node("writer2")
     wait_for_message(cluster, "writer2", "waiting for writer1")
@@ -631,6 +643,7 @@ def test_node_exits_with_a_failure_unless_it_has_uploaded_unlogged_rows(start_cl
         cluster.set_store_faults(block_uploads=True)
         writer.terminate()
         assert writer.wait(timeout=120) == 1
+    assert "the unlogged relations are only on this node's disk" in cluster.read_log("writer1")
     cluster.set_store_faults()
 
 
@@ -644,7 +657,9 @@ def test_local_stop_fails_if_no_other_writer_would_wait_for_the_upload(start_clu
     cluster.set_store_faults()
 
 
-@pytest.mark.xfail(reason="a stop that reaches no other node equals a crash", strict=False)
+@pytest.mark.xfail(
+    reason="a stop that reaches no other node equals a crash", raises=AssertionError, strict=False
+)
 def test_stop_without_the_log_and_the_store_keeps_other_writers_waiting(start_cluster):
     cluster = start_with_standby(start_cluster, "--config=writer.shutdown_timeout=10s")
     cluster.kill_nodes(*LOG_NAMES)

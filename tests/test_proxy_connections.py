@@ -203,7 +203,9 @@ def send_large_queries(connect, suffix=""):
     return sessions
 
 
-@pytest.mark.xfail(reason="the kernel resets a closed socket after 10 probes", strict=False)
+@pytest.mark.xfail(
+    reason="the kernel resets a closed socket after 10 probes", raises=AssertionError, strict=False
+)
 def test_slow_client_gets_its_result_after_a_long_transaction(writer, connect):
     sessions = send_large_queries(connect, "SELECT pg_sleep(35); SET idle_session_timeout = 1")
     pids = [pid for _, pid in sessions]
@@ -218,7 +220,9 @@ def test_slow_client_gets_its_result_after_a_long_transaction(writer, connect):
         assert pid in blocked_pids or session.pgconn.get_result().ntuples == row_count
 
 
-@pytest.mark.xfail(reason="probes back off to 2 minutes outside a transaction", strict=False)
+@pytest.mark.xfail(
+    reason="probes back off to 2 minutes outside a transaction", raises=TimeoutError, strict=False
+)
 def test_idle_backend_ends_if_its_proxy_is_lost_with_a_full_window(writer, connect):
     """The second probe after the sixth takes another 38 s."""
     pids = [pid for _, pid in send_large_queries(connect)]

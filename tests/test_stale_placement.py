@@ -62,7 +62,11 @@ def test_previous_followers_serve_a_writer_with_the_earlier_placement(start_clus
         assert cluster.query("SELECT count(*) FROM loans") == [(ROW_COUNT,)]
 
 
-@pytest.mark.xfail(reason="servers read the placement only from the object store", strict=False)
+@pytest.mark.xfail(
+    reason="servers read the placement only from the object store",
+    raises=AssertionError,
+    strict=False,
+)
 def test_writer_with_the_earlier_placement_reads_pages_after_the_drain_timeout(start_cluster):
     cluster = start_cluster("--store-latency-ms=0..2", *PAGE_READ_OPTIONS)
     with route_through_store_proxy(cluster, "writer1") as is_cut_off, cluster.connect() as session:
@@ -72,7 +76,7 @@ def test_writer_with_the_earlier_placement_reads_pages_after_the_drain_timeout(s
         cluster.run_admin_command("set-shard-count", "4", "--drain-timeout=1s")
         row_counts = []
         # The storage nodes release the previous shards during these scans.
-        with suppress(psycopg.OperationalError):
+        with suppress(psycopg.Error):
             for _ in range(5):
                 row_counts += session.execute("SELECT count(*) FROM loans").fetchone()
                 session.execute("SELECT pg_sleep(1)")

@@ -355,7 +355,7 @@ impl Supervisor<'_> {
     fn wait_for_upload(&self, upload: &MissingUpload, handover: &Handover) -> anyhow::Result<()> {
         tracing::error!(
             "waiting for {0}, which stopped without uploading its unlogged relations; start {0}, \
-                         or create the empty object {1} to start with empty unlogged tables",
+             or create the empty object {1} to start with empty unlogged tables",
             upload.owner_name,
             upload.cancellation_name
         );
