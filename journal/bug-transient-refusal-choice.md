@@ -32,7 +32,7 @@ While writing the last fix, a developer (a model) found two cases without any fa
 - A scan with a choice selects its path again for each rescan with other parameters. It used to stay on pages if its first start was refused, so a second copy of a correlated subquery differed.
   Only a local input that exceeded its limit is remembered, until its own parameters change.
 - The leader of a parallel plan copies its changed blocks and its list of created or rewritten tables to dynamic shared memory. A worker's functions then use scan nodes where the leader's do.
-- A refusal also covers the scan's other partitions and `UNION ALL` branches, if a window or a group key lets another reference prune the refused one, or if the scan has run-time constants.
+- A refusal also covers the scan's other partitions and `UNION ALL` branches, if a window or a group key lets another reference prune the refused one, or if the planner could prune more with literals instead of the scan's run-time constants: by a hash bound or a `CHECK` constraint.
   An independent tester (a model) of the first fix had rewritten one partition: a pruned reference to a window view stayed on scan nodes, and an unpruned one read pages for all partitions.
 
 | Rejected option | Reason |
@@ -45,6 +45,8 @@ While writing the last fix, a developer (a model) found two cases without any fa
 | In a parallel plan of a transaction that writes, the leader's stable functions also read pages | Built. An independent tester (a model) showed that such a function then contradicted a view, and that 49 calls took 1.27 s instead of 0.07 s |
 | Hash the tables into 127 entries, and include pruned partitions | Built. The same tester showed `58000` after `VACUUM FULL` of an unrelated table or partition |
 | A refusal covers all partitions of every scan | The top rows of one partition would fail a later top-N of the whole table, which is another choice |
+| A refusal covers all partitions of a scan with run-time constants | Built. An independent tester (a model) showed `58000` for a running total over partitions |
+| After a transient refusal, a rescan with other partitions returns to scan nodes | Built. The same tester showed `58000` when a third rescan needed both sets. It now stays on pages unless that could contradict scan nodes |
 | Start no workers in a transaction that writes, if the plan has a user-defined function | Each such `CREATE TABLE AS` would lose its parallelism |
 | One log for each transaction and LSN | In `REPEATABLE READ`, an outage would fail every later statement that repeats a choice |
 | Identify the statement in its snapshot's `whenTaken` | Readers use that field, and `SnapshotData` must keep its layout |
@@ -52,5 +54,7 @@ While writing the last fix, a developer (a model) found two cases without any fa
 **Cost.** A statement fails with `53000` or `58000` if a failure separates two choices that can be the same. That now includes transient refusals and the input of an `UPDATE`, which took the row path.
 Choices are told apart only by table and first sort column, and a window or an operator in PostgreSQL matches any choice in its tables. Each refused rescan of a choice costs a request, also if all values are refused.
 A parallel plan in a transaction that writes costs one more shared memory segment. Neither was measured.
+A worker's function now sends the transaction's changed rows with each scan, as the leader's does. After an update of 20,000 of 200,000 rows, that tester measured 2.6 to 3.2 s for 99 calls instead of 0.9 to 1.1 s,
+and after one row 0.16 s instead of 0.30 s.
 
 **Test.** `tests/test_scan_choice_scope.py` and `tests/test_scan_refusals.py`. No test covers the refusals of an old snapshot, a dropped table or a TOAST value.

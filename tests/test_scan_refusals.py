@@ -214,10 +214,17 @@ def rewritten_cluster(start_module_cluster):
         CREATE TABLE loans_0 PARTITION OF loans (CHECK (day = 0)) FOR VALUES IN (0);
         CREATE TABLE loans_1 PARTITION OF loans (CHECK (day = 1)) FOR VALUES IN (1);
         INSERT INTO loans SELECT id, id % 2, id / 2 % 50 FROM generate_series(200000, 1, -1) id;
-        ANALYZE loans""")
+        CREATE TABLE fees (LIKE loans) PARTITION BY LIST (day);
+        CREATE TABLE fees_0 PARTITION OF fees FOR VALUES IN (0);
+        CREATE TABLE fees_1 PARTITION OF fees FOR VALUES IN (1);
+        CREATE TABLE notes (LIKE loans) PARTITION BY HASH (day);
+        CREATE TABLE notes_0 PARTITION OF notes FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+        CREATE TABLE notes_1 PARTITION OF notes FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+        INSERT INTO fees TABLE loans; INSERT INTO notes SELECT id, id % 9, amount FROM loans;
+        ANALYZE loans, fees, notes""")
     cluster.flush(image_all_stripes=True)
     with block_images(cluster):
-        cluster.query("VACUUM FULL loans_1")
+        cluster.query("VACUUM FULL loans_1, fees_1, notes_1")
         yield cluster
 
 
@@ -255,3 +262,39 @@ def test_rewritten_partition_fails_no_choice_among_all_partitions(rewritten_clus
     with rewritten_cluster.connect(columnar="prefer") as analyst:
         row = analyst.execute(f"SELECT {sql.format('day = 0')}, {sql.format('true')}").fetchone()
         assert row == (49, 49)
+
+
+@pytest.mark.parametrize(
+    ("value_sql", "ranges_sql"),
+    [
+        ("avg(amount::float8) FROM fees WHERE {}", "(0, 0), (0, 1), (0, 0)"),
+        ("amount FROM fees WHERE {} ORDER BY amount DESC LIMIT 1", "(0, 0), (0, 1), (0, 0)"),
+        ("avg(amount::float8) FROM fees WHERE {}", "(1, 1), (0, 0), (0, 1)"),
+        (
+            "max(mean) FROM (SELECT avg(amount::float8) mean FROM fees WHERE {} GROUP BY day) days",
+            "(1, 1), (0, 0), (0, 1)",
+        ),
+    ],
+    ids=["running_average", "running_top_n", "refusal_first", "groups"],
+)
+def test_rewritten_partition_fails_no_rescan_with_other_partitions(
+    rewritten_cluster, value_sql, ranges_sql
+):
+    sql = f"""SELECT (SELECT {value_sql.format("day BETWEEN low AND high")})
+        FROM (VALUES {ranges_sql}) ranges (low, high)"""
+    with (
+        rewritten_cluster.connect(columnar="prefer") as analyst,
+        rewritten_cluster.connect(columnar="off") as pages,
+    ):
+        assert analyst.execute(sql).fetchall() == pages.execute(sql).fetchall()
+        assert any("Row Path Reason" in scan for scan in list_columnar_scans(analyst, sql))
+
+
+def test_rewritten_partition_that_only_the_planner_prunes_changes_no_top_n(rewritten_cluster):
+    sql = "(SELECT sum(id) FROM (SELECT id FROM notes WHERE day = {} ORDER BY amount LIMIT 99) t)"
+    with rewritten_cluster.connect(columnar="prefer") as analyst:
+        [(day,)] = analyst.execute("SELECT min(day) FROM notes_0")
+        analyst.execute(f"SET app.day = {day}")
+        setting_sql = "current_setting('app.day')::int"
+        with pytest.raises(errors.SystemError, match="not yet written as Parquet"):
+            analyst.execute(f"SELECT {sql.format(day)}, {sql.format(setting_sql)}")

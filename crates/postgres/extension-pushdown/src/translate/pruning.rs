@@ -2,8 +2,8 @@
 
 use pgrx::pg_sys::{self, Oid};
 
-use super::Translator;
 use super::table::get_leaf_attribute_number;
+use super::{Translator, open_locked_relation};
 use crate::node_builders::{build_expression_list, build_var};
 use crate::nodes::Expr;
 use crate::source::TableSource;
@@ -37,6 +37,21 @@ impl Translator {
             true => table.leaf_oids[..1].to_vec(),
             false => leaf_oids,
         }
+    }
+}
+
+/// Returns false if the planner can exclude `leaf_oid` by a hash bound or a `CHECK` constraint.
+pub fn has_only_prunable_constraints(leaf_oid: Oid) -> bool {
+    let relation = open_locked_relation(leaf_oid);
+    let is_hash_bound = |node: Expr| {
+        (node.downcast::<pg_sys::FuncExpr>())
+            .is_some_and(|call| call.funcid.to_u32() == pg_sys::F_SATISFIES_HASH_PARTITION)
+    };
+    // SAFETY: The relation is open, and its partition constraint is null or an expression.
+    unsafe {
+        let constraint = pg_sys::ffi::pg_guard_ffi_boundary(|| get_partition_qual_relid(leaf_oid));
+        (*relation.rd_rel).relchecks == 0
+            && (constraint.is_null() || Expr::new(constraint).find_all(is_hash_bound).is_empty())
     }
 }
 

@@ -25,17 +25,16 @@ pub struct Signature {
     tables: BTreeMap<u32, u64>,
     /// The leaves of each partitioned table and each `UNION ALL`.
     sibling_groups: Vec<Vec<Oid>>,
-    /// A plan that has literals instead of these can prune more leaves.
-    has_runtime_constants: bool,
+    /// Whether any group is a `UNION ALL`, whose branches only the planner removes.
+    pub has_union: bool,
+    /// Whether a plan that has literals instead of run-time constants can read fewer leaves.
+    pub has_incomplete_pruning: bool,
 }
 
 impl Signature {
     /// With `is_order_visible`, an operator in PostgreSQL can choose among the scan's rows.
     pub fn new(fragment: &Fragment, is_order_visible: bool) -> Signature {
-        let mut signature = Signature {
-            has_runtime_constants: !fragment.runtime_constants.is_empty(),
-            ..Signature::default()
-        };
+        let mut signature = Signature::default();
         signature.add_fragment(fragment, if is_order_visible { OPERATOR_BITS } else { 0 });
         signature
     }
@@ -73,7 +72,7 @@ impl Signature {
     pub fn list_affected_tables(&self, failure: &Failure) -> HashSet<Oid> {
         let oids = self.iter().map(|(oid, _)| oid);
         let mut oids = HashSet::from_iter(oids.filter(|&oid| failure.affects_table(oid)));
-        let prunable_bits = match self.has_runtime_constants {
+        let prunable_bits = match self.has_incomplete_pruning {
             true => OPERATOR_BITS,
             false => KEYED_BIT,
         };
@@ -84,6 +83,11 @@ impl Signature {
         oids
     }
 
+    /// Returns the leaves of all partitioned tables and `UNION ALL` branches, possibly several times.
+    pub fn list_grouped_tables(&self) -> impl Iterator<Item = Oid> {
+        self.sibling_groups.iter().flatten().copied()
+    }
+
     fn add_sibling_group(&mut self, source: &Source) {
         let has_siblings = match &source.input {
             Input::Table(table) => table.leaf_oids.len() > 1,
@@ -91,6 +95,7 @@ impl Signature {
             _ => false,
         };
         if has_siblings {
+            self.has_union |= matches!(source.input, Input::Subquery(_));
             let tables = source.list_tables().into_iter();
             let oids = tables.flat_map(|table| &table.leaf_oids);
             self.sibling_groups.push(oids.copied().collect());

@@ -13,7 +13,7 @@ use crate::executor::local_input::get_subplan_state;
 use crate::executor::row_order::classify_subplans;
 use crate::executor::{get_scan, is_columnar_scan, list_plan_inputs};
 use crate::nodes::{Pointer, read_list};
-use crate::translate::open_locked_relation;
+use crate::translate::{has_only_prunable_constraints, open_locked_relation};
 
 impl ColumnarScan {
     /// Returns `None` if the row path cannot give another valid result than scan nodes.
@@ -40,7 +40,19 @@ impl ColumnarScan {
         for &oid in &self.replaced_table_oids {
             signature.remove_unidentified_operators(oid);
         }
+        signature.has_incomplete_pruning = self.may_prune_less_than_planner(&signature);
         Some((lsn, signature))
+    }
+
+    fn may_prune_less_than_planner(&self, signature: &Signature) -> bool {
+        !self.fragment.runtime_constants.is_empty()
+            && (self.attempts.missing_index.is_some()
+                || signature.has_union
+                || *self.has_unprunable_leaf.get_or_init(|| {
+                    !signature
+                        .list_grouped_tables()
+                        .all(has_only_prunable_constraints)
+                }))
     }
 
     /// Returns false if the answer must be discarded, because a parallel worker has read pages since the request.
@@ -101,7 +113,17 @@ impl ColumnarScan {
 
     /// Selects the row path and returns true, if an earlier failure in the statement applies to this scan.
     pub(super) fn repeat_earlier_failure(&mut self) -> Result<bool, ScanError> {
-        let failure = match self.update_choice_log(ChoiceLog::select_path) {
+        // A later rescan can need the tables of this start together with the refused one.
+        let own_failure =
+            (self.has_transient_failure.get()).then(|| Failure::Tables(self.list_leaf_oids()));
+        let select_path =
+            |log: &mut ChoiceLog, signature: &Signature| match log.select_path(signature) {
+                RequiredPath::ScanNodes => (own_failure
+                    .filter(|failure| log.record_row_path(signature, failure)))
+                .map_or(RequiredPath::ScanNodes, RequiredPath::Pages),
+                path => path,
+            };
+        let failure = match self.update_choice_log(select_path) {
             None | Some(RequiredPath::ScanNodes) => return Ok(false),
             Some(RequiredPath::Pages(failure)) => failure,
             Some(RequiredPath::Neither) => {
@@ -159,6 +181,7 @@ impl ColumnarScan {
     /// The row path has this scan's operators in PostgreSQL, where its smaller scans cannot identify
     /// them. It also contains the local inputs, whose operators are not this scan's.
     fn mark_replaced_tables(&self, failure: &Failure) {
+        self.has_transient_failure.set(true);
         let mut oids = HashSet::from_iter(self.list_leaf_oids());
         oids.retain(|&oid| failure.affects_table(oid));
         if let Some((_, signature)) = self.describe_choices() {

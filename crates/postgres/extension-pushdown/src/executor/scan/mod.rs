@@ -4,7 +4,7 @@ pub mod current_row;
 mod fallback;
 mod request;
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::{HashMap, HashSet};
 use std::ptr;
 
@@ -70,6 +70,10 @@ pub struct ColumnarScan {
     earlier_row_path_reason: Option<String>,
     /// By the OID of each leaf table of `fragment`.
     leaf_relations: OnceCell<HashMap<pg_sys::Oid, RelationId>>,
+    /// Whether run-time constants can exclude a leaf only if the planner knows their values.
+    has_unprunable_leaf: OnceCell<bool>,
+    /// Whether a transient failure has moved any start to the row path.
+    has_transient_failure: Cell<bool>,
     /// The tables that this scan reads in the row path of a larger one, after a transient failure.
     replaced_table_oids: HashSet<pg_sys::Oid>,
     /// One for each output of the fragment.
@@ -150,6 +154,8 @@ impl ColumnarScan {
                 follows_unread_error: false,
                 earlier_row_path_reason: None,
                 leaf_relations: OnceCell::new(),
+                has_unprunable_leaf: OnceCell::new(),
+                has_transient_failure: Cell::new(false),
                 replaced_table_oids: HashSet::new(),
                 output_layouts,
                 lsn,
