@@ -107,6 +107,11 @@ def analyst(cluster):
         yield connection
 
 
+def has_launched_worker(session, sql):
+    plan = str(session.execute(f"EXPLAIN ANALYZE {sql}").fetchall())
+    return "Workers Launched" in plan and "Workers Launched: 0" not in plan
+
+
 def build_pause(lock_key):
     return f"pg_advisory_xact_lock_shared({lock_key})::text"
 
@@ -239,12 +244,14 @@ def test_a_parallel_worker_of_a_writing_transaction_makes_the_choice_of_its_lead
     analyst.execute(f"{PARALLEL_SETTINGS_SQL}; BEGIN; {write_sql}")
     first_hash, last_hash = analyst.execute(f"SELECT hash_batch(1), {WORKER_SQL}").fetchone()
     assert first_hash == last_hash
+    assert has_launched_worker(analyst, f"SELECT hash_batch(1), {WORKER_SQL}")
     analyst.execute("ROLLBACK")
 
 
 def test_create_table_as_stores_one_choice_of_a_leader_and_its_worker(analyst):
     analyst.execute(f"{PARALLEL_SETTINGS_SQL}; BEGIN")
-    analyst.execute(f"CREATE TABLE hashes (leader, worker) AS SELECT hash_batch(1), {WORKER_SQL}")
+    sql = f"CREATE TABLE hashes (leader, worker) AS SELECT hash_batch(1), {WORKER_SQL}"
+    assert has_launched_worker(analyst, sql)
     assert analyst.execute("SELECT leader = worker FROM hashes").fetchone() == (True,)
     analyst.execute("ROLLBACK")
 
@@ -257,7 +264,9 @@ def test_a_parallel_worker_scans_the_tables_that_its_leader_has_created_or_rewri
             SET lakeshared.columnar = require LANGUAGE plpgsql AS 'BEGIN
                 RETURN (SELECT count(*) FROM loans JOIN audits USING (id) JOIN notes USING (id));
             END'""")
-    assert analyst.execute("SELECT count_matches(id) FROM steps WHERE id = 1").fetchall() == [(2,)]
+    sql = "SELECT count_matches(id) FROM steps WHERE id = 1"
+    assert analyst.execute(sql).fetchall() == [(2,)]
+    assert has_launched_worker(analyst, sql)
     analyst.execute("ROLLBACK")
 
 

@@ -244,9 +244,14 @@ def test_rewritten_partition_changes_no_choice_in_another_partition(
     pruned_sql = f"(SELECT max(value) FROM ({view_sql}) choices WHERE day = 0)"
     unpruned_sql = f"(SELECT max(value) FILTER (WHERE day = 0) FROM ({view_sql}) choices)"
     with rewritten_cluster.connect(columnar="prefer") as analyst:
+        # PostgreSQL's parallel plans return rows in any order.
+        analyst.execute("SET max_parallel_workers_per_gather = 0")
         with pytest.raises(errors.SystemError, match="not yet written as Parquet"):
             analyst.execute(f"SELECT {pruned_sql}, {unpruned_sql}")
-        scans = list_columnar_scans(analyst, f"SELECT {unpruned_sql}, {pruned_sql}")
+        sql = f"SELECT {unpruned_sql}, {pruned_sql}"
+        [(unpruned_value, pruned_value)] = analyst.execute(sql)
+        assert unpruned_value == pruned_value
+        scans = list_columnar_scans(analyst, sql)
         assert scans and all("Row Path Reason" in scan for scan in scans)
 
 
@@ -262,6 +267,9 @@ def test_rewritten_partition_fails_no_choice_among_all_partitions(rewritten_clus
     with rewritten_cluster.connect(columnar="prefer") as analyst:
         row = analyst.execute(f"SELECT {sql.format('day = 0')}, {sql.format('true')}").fetchone()
         assert row == (49, 49)
+        sql, condition_sql = sql.replace("loans", "fees"), "day < extract(year FROM now())::int"
+        sql = f"SELECT {sql.format('day = 0')}, {sql.format(condition_sql)}"
+        assert analyst.execute(sql).fetchone() == (49, 49)
 
 
 @pytest.mark.parametrize(
