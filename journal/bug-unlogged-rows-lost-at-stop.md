@@ -46,16 +46,16 @@ A third pass closed the case of a node that has exited with a pending upload whi
 A stop without a standby now logs a stored file with its node's name and writer ID, after its checkpoint. A writer that finds it at the end of the log, without saved files, releases its lease and
 names the node. Earlier releases ignore the file. A node that exits with unsaved relations returns 1. `local stop` and `local down` fail unless other writers will wait.
 
-An independent tester (a model) of that fix found four more faults.
+An independent tester (a model) of that fix found three more faults.
 
 | Fault | Fix |
 |---|---|
 | The waiting writer won an election every 5 s. The history of terms reached PostgreSQL in an environment variable, which holds 128 KiB, so after some hours no writer could start | It polls the object store instead, and the history is passed in a file |
 | A stop timed out and lost the rows if the server's first record had reached only a minority, because the launcher waited for that commit before it began the shutdown | After 1 s, a running streamer is enough, and an unconfirmed stop follows |
 | A node whose data disk failed could not read the LSN with which it cancels its upload | It reads it at its start. If the failure ends the node first, other writers wait for an operator |
-| A tablespace whose location was removed failed the listing of all unlogged relations | The listing skips it |
 
-The failure is conservative: a stop also reports it if the store fails just after the upload, or if the node was deposed while it was paused.
+The failure is conservative: a stop also reports it if the store fails just after the upload, if the node was deposed while it was paused, or if a tablespace's location was removed.
+Skipping such a location was built and undone, because it caused a [wrong answer](bug-partial-unlogged-files.md).
 
 | Rejected by reading | Reason |
 |---|---|

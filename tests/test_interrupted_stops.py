@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -250,14 +251,46 @@ def test_stop_before_a_majority_has_the_first_record_keeps_unlogged_rows(start_c
     assert cluster.query(COUNT_SESSIONS) == [(1000,)]
 
 
-def test_stop_without_the_location_of_a_tablespace_keeps_other_unlogged_rows(start_cluster):
-    cluster = start_cluster(FAST_STORE)
-    cluster.query(CREATE_SESSIONS)
-    link_path = cluster.get_node("writer1").data_directory / "pgdata" / "pg_tblspc" / "99999"
-    link_path.symlink_to("absent")
+@pytest.mark.parametrize(
+    "is_location_empty",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="the other files are saved and installed",
+                raises=AssertionError,
+                strict=False,
+            ),
+        ),
+    ],
+)
+def test_unlogged_table_matches_its_index_after_a_stop_without_their_tablespace(
+    start_cluster, is_location_empty
+):
+    cluster = start_cluster(
+        FAST_STORE, "--set=allow_in_place_tablespaces=on", "--set=autovacuum=off"
+    )
+    cluster.query("CREATE TABLESPACE archive LOCATION ''")
+    cluster.query(f"{CREATE_SESSIONS}; CREATE INDEX ON sessions (id) TABLESPACE archive")
+    # The next server has no dirty page of the index, which would fail its last checkpoint.
     cluster.run_local_command("stop", "writer1")
     cluster.start()
-    assert cluster.query(COUNT_SESSIONS) == [(1000,)]
+    [location] = (cluster.get_node("writer1").data_directory / "pgdata" / "pg_tblspc").iterdir()
+    shutil.rmtree(location)
+    if is_location_empty:
+        location.mkdir(mode=0o755)
+    else:
+        location.symlink_to("absent")
+    with suppress(RuntimeError):
+        cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    with cluster.connect() as connection:
+        expected_rows = connection.execute("SELECT id FROM sessions WHERE id + 0 = 7").fetchall()
+        connection.execute("SET enable_seqscan = off")
+        assert (
+            connection.execute("SELECT id FROM sessions WHERE id = 7").fetchall() == expected_rows
+        )
 
 
 def test_shutdown_of_only_the_server_without_a_log_majority_keeps_unlogged_rows(start_cluster):

@@ -211,7 +211,7 @@ fn list_database_files(root: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
     let mut paths = BTreeSet::from_iter(list_files(root, "base")?);
     for tablespace in root.join("pg_tblspc").read_dir()? {
         let location = tablespace?.path();
-        if !location.try_exists()? || !location.metadata()?.is_dir() {
+        if !location.metadata()?.is_dir() {
             continue;
         }
         // Other entries of a location, such as `lost+found`, can be unreadable.

@@ -1,0 +1,14 @@
+# An unlogged table disagreed with its index after a tablespace lost its files
+
+**Found by** an independent tester (a model) of stops, in a change that skipped a tablespace whose location was removed.
+
+**Symptom.** The stop succeeded. The table kept its 5,000 rows, and its primary key in that tablespace was empty, so index scans missed rows and a duplicate was accepted.
+
+**Cause.** The stop saves the files that it finds, and the next writer resets each other unlogged relation to its init fork.
+
+**Fix.** The change was undone. A removed location fails the stop, and all unlogged relations are empty.
+
+**Open.** A location that has become an empty directory, as after an unmount, has that effect in earlier releases too. The next writer could install no saved file unless each init fork has a saved main fork.
+That was not built. A mistake in such a rule would empty the tables after an ordinary stop.
+
+**Test.** `test_unlogged_table_matches_its_index_after_a_stop_without_their_tablespace` in `tests/test_interrupted_stops.py`, whose expected failure shows the open case.
