@@ -40,6 +40,8 @@ The streams of final aggregations are not counted.
 and the other three of four nodes 7 MiB. On one node, 32 cursors took 32 MiB of buffers, 27 MiB of pinned grants for the fetched partitions of their last stage, and 13 MiB of retained rows.
 Cursor buffers lower the general pool's capacity, but not below one query's limit. Where that limit is the whole pool, no grant waited, so none was recalled.
 Now the oldest pinned grants are recalled as soon as they do not fit beside the cursor buffers. The cost is that those cursors finish their fragments into spill files.
+That first applied to joins too. An independent tester (a model) of this fix showed that a join with 25 million rows then filled half of the spill space, kept its memory, and failed another session's query.
+So cursor buffers recall only fragments without a scan, join or unnest, and idle join cursors can still take a node beyond its limit.
 A running query can still reach its own limit beside the buffers, and the buffers may take 64 MiB on a node with less memory.
 
-**Test.** `tests/test_scan_cursors.py`. `test_cursor_buffers_fit_a_memory_limit_below_their_minimum` is an expected failure.
+**Test.** `tests/test_scan_cursors.py`. `test_cursor_buffers_fit_a_memory_limit_below_their_minimum` and `test_join_cursor_beside_other_cursors_takes_bounded_memory` are expected failures.

@@ -215,3 +215,23 @@ def test_cursor_buffers_fit_a_memory_limit_below_their_minimum(start_cluster):
         status = cluster.wait_for_report_field("scan1", "scan")
         assert status["queries"]
         assert status["query_memory_bytes"] <= memory_limit_mib << 20
+
+
+@pytest.mark.xfail(reason="cursor buffers recall no join", raises=AssertionError, strict=False)
+def test_join_cursor_beside_other_cursors_takes_bounded_memory(start_cluster):
+    memory_limit_mib = 64
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--readers=1",
+        "--config=scan.worker_threads=2",
+        f"--config=scan.total_query_memory_mib={memory_limit_mib}",
+        "--set=cursor_tuple_fraction=1",
+    )
+    cluster.query(f"""CREATE TABLE loans AS SELECT id, id % 5000 AS key, md5(id::text) AS name
+        FROM generate_series(1, {ROW_COUNT}) id; ANALYZE loans""")
+    with cluster.connect_to_reader(columnar="prefer") as connection:
+        connection.execute("""BEGIN; DECLARE pairs NO SCROLL CURSOR FOR SELECT a.name, b.name
+            FROM loans a JOIN loans b USING (key) WHERE b.id <= 250000; FETCH pairs""")
+        open_cursors(connection, 48)
+        status = cluster.wait_for_report_field("scan1", "scan")
+        assert status["query_memory_bytes"] <= memory_limit_mib << 20

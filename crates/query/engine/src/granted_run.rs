@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use lakeshared_plan::ScanError;
+use lakeshared_plan::{Plan, ScanError};
 use lakeshared_scheduler::{ExecutionContext, run_blocking};
 use lakeshared_types::catch_panic;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -50,7 +50,7 @@ pub fn run_with_grant<T: Send, E: From<ScanError> + Send>(
                 let mut is_pinned = false;
                 run(context, &mut |output| {
                     if !is_pinned {
-                        context.pin_grant()?;
+                        context.pin_grant(has_bounded_output(&fragment.plan))?;
                         is_pinned = true;
                     }
                     run_blocking(|| send_output(context, output))
@@ -79,6 +79,14 @@ pub fn run_with_grant<T: Send, E: From<ScanError> + Send>(
         delivery.map_err(ScanError::from)??;
         result
     })
+}
+
+/// Tells whether `plan` returns at most the rows of its intermediate inputs.
+fn has_bounded_output(plan: &Plan) -> bool {
+    !matches!(
+        plan,
+        Plan::Scan(_) | Plan::HashJoin { .. } | Plan::Unnest { .. }
+    ) && plan.list_inputs().into_iter().all(has_bounded_output)
 }
 
 /// Passes rows from the thread that holds a grant to the thread that can block on the client.

@@ -209,8 +209,9 @@ impl ExecutionContext {
     /// Prevents revocation of the context's grant. A fragment calls this before an effect that it
     /// cannot repeat. From then on it must not block while [`Self::is_grant_recalled`] is true,
     /// except in [`Self::block_with_grant`].
-    pub fn pin_grant(&self) -> Result<()> {
-        self.memory.get_grant().map_or(Ok(()), Grant::pin)
+    /// With `has_bounded_output`, cursor buffers can recall it too.
+    pub fn pin_grant(&self, has_bounded_output: bool) -> Result<()> {
+        (self.memory.get_grant()).map_or(Ok(()), |grant| grant.pin(has_bounded_output))
     }
 
     /// Tells whether another query waits for the memory of the context's pinned grant.

@@ -79,6 +79,8 @@ struct GrantEntry {
     request: GrantRequest,
     /// The fragment has sent rows to the client, so it cannot start again.
     is_pinned: bool,
+    /// The pinned fragment returns at most the rows that it holds, so a recall needs little spill space.
+    has_bounded_output: bool,
     /// The pinned fragment waits for its client, so a recall cannot free the memory.
     is_blocked: bool,
     wait_start_time: Option<Instant>,
@@ -169,15 +171,15 @@ impl GrantTable {
         }
     }
 
-    /// Recalls the oldest pinned grants that do not fit beside the cursor buffers. The capacity never
-    /// falls below `max_grant_bytes`, so no waiting grant would, and idle cursors would keep the excess.
+    /// Recalls the oldest grants with bounded output that do not fit beside the cursor buffers. The
+    /// capacity never falls below `max_grant_bytes`, so no waiting grant would recall them.
     fn recall_excess_grants(&mut self) {
         let mut remaining_bytes = self.get_grantable_bytes();
         if self.granted_bytes[Pool::General as usize] <= remaining_bytes {
             return;
         }
         let is_candidate = |entry: &&GrantEntry| {
-            entry.is_pinned && entry.holds_memory(Pool::General) && !entry.is_ending()
+            entry.has_bounded_output && entry.holds_memory(Pool::General) && !entry.is_ending()
         };
         for entry in self.entries.values().rev().filter(is_candidate) {
             match remaining_bytes.checked_sub(entry.granted_bytes) {
@@ -558,6 +560,7 @@ impl Grant {
             reserved_bytes: 0,
             request,
             is_pinned: false,
+            has_bounded_output: false,
             is_blocked: false,
             wait_start_time: None,
             start_cpu_time: usage.get_local_time(),
@@ -611,10 +614,11 @@ impl Grant {
         }
     }
 
-    pub fn pin(&self) -> Result<()> {
+    pub fn pin(&self, has_bounded_output: bool) -> Result<()> {
         let mut table = self.manager.table.lock();
         self.check_revocation()?;
         if !std::mem::replace(&mut table.get_entry(self.id).is_pinned, true) {
+            table.get_entry(self.id).has_bounded_output = has_bounded_output;
             table.concurrency.end_fragment(&self.usage);
             table.recall_excess_grants();
         }

@@ -200,7 +200,7 @@ fn pinned_grant_is_recalled_by_a_younger_query_and_does_not_restart() {
     let node = TestNode::start(1);
     std::thread::scope(|scope| {
         let result = node.create_context(1).run_with_grant(40 * MIB, |context| {
-            context.pin_grant()?;
+            context.pin_grant(false)?;
             scope.spawn(|| node.reserve_once(1, 40 * MIB).unwrap());
             wait_until(|| context.is_grant_recalled());
             context.check_cancellation()
@@ -215,18 +215,20 @@ fn pinned_grant_is_recalled_once_it_does_not_fit_beside_cursor_buffers() {
     let context = TestNode::start(1).create_context(1);
     let mut buffers = context.create_cursor_reservation();
     let result = context.run_with_grant(40 * MIB, |context| {
-        context.pin_grant()?;
+        context.pin_grant(true)?;
         buffers.grow(8 * MIB)?;
         assert!(!context.is_grant_recalled());
         buffers.grow(MIB).map(|()| context.is_grant_recalled())
     });
     assert_eq!(result, Ok(true));
-    let pin_grant = |context: &ExecutionContext| {
-        assert!(!context.is_grant_recalled());
-        context.pin_grant().map(|()| context.is_grant_recalled())
+    let is_recalled_when_pinned = |byte_count, has_bounded_output| {
+        context.run_with_grant(byte_count, |context| {
+            (context.pin_grant(has_bounded_output)).map(|()| context.is_grant_recalled())
+        })
     };
-    assert_eq!(context.run_with_grant(40 * MIB, pin_grant), Ok(true));
-    assert_eq!(context.run_with_grant(39 * MIB, pin_grant), Ok(false));
+    assert_eq!(is_recalled_when_pinned(40 * MIB, true), Ok(true));
+    assert_eq!(is_recalled_when_pinned(39 * MIB, true), Ok(false));
+    assert_eq!(is_recalled_when_pinned(40 * MIB, false), Ok(false));
 }
 
 /// Each item outputs its index forever.
