@@ -26,7 +26,7 @@ Further testers (models) found these gaps:
 |---|---|
 | The copy filled an index with a function whose constant had changed. After the function's repair, the cut-over succeeded, and a query through that index returned 0 rows instead of 20 | `start` records whether all constants were exact before the copy. Unless they were, the cut-over rebuilds the indexes that call users' functions, and compares generated columns even with `--comparison-jobs 0` |
 | That rebuild was skipped if the repair had removed the source's last such constant, and it failed for a function that reads a table with row security | The record of a changed constant suffices, and the rebuild has `row_security = on`, like the copy |
-| A generated `jsonpath` column kept the value of the changed constant, whose text and checksum are the same | After a repair, both servers count the generated values with an inexact text form |
+| A generated `jsonpath` column kept the value of the changed constant, whose text and checksum are the same | After a repair, both servers count the generated values with an inexact text form. That first failed for a `jsonpath` whose text does not parse, which now counts as inexact. Before version 16, only an accessor on a number is recognized, and other such text fails with the table's name |
 | A function with a `json` argument was not compared, because PostgreSQL 14 and 17 print its address differently | Addresses omit `pg_catalog` and quotation marks |
 | PostgreSQL 14 prints the `jsonpath` `(1).abs()` as `1.abs()`, which version 17 rejects, so `start` failed after `check` had passed | `check` tests the rows for that syntax, and has the writer parse the dump's `jsonpath` and `jsonpath[]` literals. For one inside another type, `start` still fails with the parser's error, before it copies anything |
 

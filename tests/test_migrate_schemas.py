@@ -556,6 +556,18 @@ def test_generated_value_with_the_same_text_is_compared_after_a_repair(cluster, 
     migration.check_equal_rows(query)
 
 
+def test_generated_value_whose_text_does_not_parse_is_accepted_after_a_repair(cluster, stock_dsn):
+    schema = f"""{UNBALANCED_FUNCTION} CREATE TABLE rules (body text PRIMARY KEY,
+            rule jsonpath GENERATED ALWAYS AS (body::jsonpath) STORED);
+        INSERT INTO rules VALUES ('$ ? ((@.paid - 100).abs() > 5)'), ('$.paid'),
+            ('($ like_regex "a").type()')"""
+    migration = Migration(cluster, stock_dsn, "unparsable_path", schema)
+    migration.run_command("start")
+    run_sql(migration.target, UNBALANCED_FUNCTION)
+    migration.run_command("cut-over")
+    migration.check_equal_rows("""SELECT '{"paid": 0}'::jsonb @? rule FROM rules ORDER BY body""")
+
+
 def test_index_is_kept_if_the_dump_has_changed_no_constant(cluster, stock_dsn):
     schema = """CREATE FUNCTION is_due(body jsonb) RETURNS bool IMMUTABLE RETURN body @? '$.due';
         CREATE TABLE loans (id int PRIMARY KEY, body jsonb);

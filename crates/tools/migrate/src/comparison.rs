@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -178,9 +178,21 @@ impl Migration {
         let checks = TextFormChecks::read_generated(&self.source)?;
         for table in self.list_logged_tables()? {
             if let Some(query) = checks.build_count_query(&table) {
+                let describe_failure = || {
+                    format!(
+                        "cannot compare the generated columns of table {}",
+                        table.display_name
+                    )
+                };
+                let expected = self
+                    .query_source_table(barrier, &table, &query)
+                    .with_context(describe_failure)?;
+                let actual = self
+                    .target
+                    .run_script(&query)
+                    .with_context(describe_failure)?;
                 ensure!(
-                    self.query_source_table(barrier, &table, &query)?.trim()
-                        == self.target.run_script(&query)?.trim(),
+                    expected.trim() == actual.trim(),
                     "the rows of table {} differ: the cluster has computed a generated column with a changed constant; UPDATE that column's inputs there",
                     table.display_name
                 );

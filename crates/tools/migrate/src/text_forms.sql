@@ -30,6 +30,8 @@ WITH RECURSIVE domains (type_oid, ancestor_oid) AS (
         -- The text of an extension's type counts as inexact unless its output function is listed.
         AND typoutput::oid NOT IN (SELECT oid FROM pg_proc WHERE prosrc IN ('array_out', 'textout', 'hstore_out',
             'cube_out', 'ltree_out', 'lquery_out', 'ltxtq_out', 'bqarr_out', 'vector_out', 'halfvec_out', 'sparsevec_out'))
+), number_accessors (condition) AS (
+    SELECT $$regexp_replace(value::text, '"([^"\\]|\\.)*"', '""', 'g') ~ '[0-9](\.[^0-9]|[?[])'$$
 ), paths (type_oid, base_oid, expressions) AS (
     SELECT type_oid, type_oid, '{}'::text[] COLLATE "C" FROM base_types
     UNION ALL
@@ -37,13 +39,18 @@ WITH RECURSIVE domains (type_oid, ancestor_oid) AS (
     FROM paths JOIN components ON component_oid = paths.type_oid
 )
 SELECT attrelid::int8 AS table_oid, quote_ident(attname) AS name, format_type(atttypid, atttypmod) AS type_name,
-    format_type(base_oid, -1) AS base_type_name, expressions, condition, tests_old_syntax,
+    format_type(base_oid, -1) AS base_type_name, expressions, tests_old_syntax,
+    -- A generated value is not copied, so its text need not parse. It then counts as inexact.
+    CASE WHEN attgenerated <> '' AND base_oid = 'jsonpath'::regtype THEN format('CASE WHEN %s %s THEN true ELSE %s END',
+        (TABLE number_accessors), CASE WHEN current_setting('server_version_num')::int >= 160000
+            THEN 'OR NOT pg_input_is_valid(value::text, ''jsonpath'')' END, condition)
+        ELSE condition END AS condition,
     attgenerated <> '' AS is_generated
 FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid JOIN paths ON type_oid = atttypid
 JOIN (
     SELECT *, false AS tests_old_syntax FROM base_types
     UNION ALL
-    SELECT 'jsonpath'::regtype, $$regexp_replace(value::text, '"([^"\\]|\\.)*"', '""', 'g') ~ '[0-9](\.[^0-9]|[?[])'$$, true
+    SELECT 'jsonpath'::regtype, condition, true FROM number_accessors
     WHERE current_setting('server_version_num')::int < 150000
 ) conditions ON conditions.type_oid = base_oid
 WHERE relkind = 'r' AND attnum > 0 AND NOT attisdropped ORDER BY attrelid, attnum, expressions, tests_old_syntax
