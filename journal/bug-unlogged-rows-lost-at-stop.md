@@ -50,7 +50,7 @@ An independent tester (a model) of that fix found three more faults.
 
 | Fault | Fix |
 |---|---|
-| The waiting writer won an election every 5 s. The history of terms reached PostgreSQL in an environment variable, which holds 128 KiB, so after some hours no writer could start | It polls the object store instead, and the history is passed in a file |
+| The waiting writer won an election every 5 s. The history of terms reached PostgreSQL in an environment variable, which holds 128 KiB, so after some hours no writer could start | It polls the object store instead, and the history is passed in a file. A further tester showed that a paused writer could then miss the owner's return for ever, so it also campaigns at doubling intervals |
 | A stop timed out and lost the rows if the server's first record had reached only a minority, because the launcher waited for that commit before it began the shutdown | After 1 s, a running streamer is enough, and an unconfirmed stop follows |
 | A node whose data disk failed could not read the LSN with which it cancels its upload | It reads it at its start. If the failure ends the node first, other writers wait for an operator |
 

@@ -631,6 +631,12 @@ def test_writer_that_starts_without_the_stopped_one_keeps_unlogged_rows(start_cl
     # Each further election would extend the log's history of terms.
     time.sleep(7)
     assert "elected" not in cluster.read_log("writer2").partition("waiting for writer1")[2]
+    # A rare one shows a change of the log that writer2 has missed.
+    wait_until(
+        lambda: cluster.read_log("writer2").count("waiting for writer1") > 1,
+        "writer2 campaigns again",
+        180,
+    )
     cluster.start_node("writer1")
     assert query_when_available(cluster, COUNT_SESSIONS) == [(1000,)]
     # The stored owner does not delay the failover after a later crash.

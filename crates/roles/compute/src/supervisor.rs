@@ -54,6 +54,9 @@ const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_FREE_BYTES: u64 = 32 << 20;
 /// Long enough for a standby to win the election.
 const RESTART_DELAY: Duration = Duration::from_secs(2);
+/// A writer that waits for an upload campaigns again after this long, which doubles each time. Only an
+/// election shows every change of the log's end.
+const FIRST_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// A stop waits this long for the commit of a starting server's first record.
 const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The history of terms can exceed the size limit of an environment variable.
@@ -301,6 +304,7 @@ impl Supervisor<'_> {
         &self,
         driver: &Arc<LeaseDriver>,
     ) -> anyhow::Result<Option<(HeldTerm, StartState)>> {
+        let mut upload_timeout = FIRST_UPLOAD_TIMEOUT;
         let is_cancelled = || Ok(self.is_stop_requested()? || !driver.request_campaign());
         while self
             .wait_until(|| Ok(driver.request_campaign().then_some(())))?
@@ -337,7 +341,8 @@ impl Supervisor<'_> {
                         return Ok(Some((term, start_state)));
                     };
                     term.release_lease();
-                    self.wait_for_upload(upload, &handover)?;
+                    self.wait_for_upload(upload, &handover, upload_timeout)?;
+                    upload_timeout = upload_timeout.saturating_mul(2);
                 }
                 // Another writer has won, or this one has resigned.
                 Ok(Some(None)) => term.release_lease(),
@@ -351,8 +356,13 @@ impl Supervisor<'_> {
     }
 
     /// Does not campaign meanwhile, because each election extends the history of terms. Returns also
-    /// if the node must stop.
-    fn wait_for_upload(&self, upload: &MissingUpload, handover: &Handover) -> anyhow::Result<()> {
+    /// after `timeout`, or if the node must stop.
+    fn wait_for_upload(
+        &self,
+        upload: &MissingUpload,
+        handover: &Handover,
+        timeout: Duration,
+    ) -> anyhow::Result<()> {
         tracing::error!(
             "waiting for {0}, which stopped without uploading its unlogged relations; start {0}, \
              or create the empty object {1} to start with empty unlogged tables",
@@ -360,7 +370,9 @@ impl Supervisor<'_> {
             upload.cancellation_name
         );
         let bucket = Bucket::connect(&self.node.config.object_store)?;
+        let start_time = Instant::now();
         while self.delay_restart()? == Outcome::Restart
+            && start_time.elapsed() < timeout
             && !(self.lease_driver.as_ref()).is_some_and(|driver| driver.has_seen_holder())
         {
             let (upload, bucket, handover) = (upload.clone(), bucket.clone(), handover.clone());
