@@ -8,7 +8,8 @@
 
 **Fix.** The change was undone. A removed location fails the stop, and all unlogged relations are empty.
 
-**Open.** A location that has become an empty directory, as after an unmount, has that effect in earlier releases too. The next writer could install no saved file unless each init fork has a saved main fork.
-That was not built. A mistake in such a rule would empty the tables after an ordinary stop.
+A location that had become an empty directory, as after an unmount, had that effect in earlier releases too. The next writer now installs no saved file unless each init fork has a saved main fork, and logs an error.
 
-**Test.** `test_unlogged_table_matches_its_index_after_a_stop_without_their_tablespace` in `tests/test_interrupted_stops.py`, whose expected failure shows the open case.
+**Open.** That stop still exits with 0. The check skips unconfirmed stops, whose files can lack a relation that the log has.
+
+**Test.** `test_unlogged_table_matches_its_index_after_a_stop_without_their_tablespace` in `tests/test_interrupted_stops.py`.

@@ -251,20 +251,7 @@ def test_stop_before_a_majority_has_the_first_record_keeps_unlogged_rows(start_c
     assert cluster.query(COUNT_SESSIONS) == [(1000,)]
 
 
-@pytest.mark.parametrize(
-    "is_location_empty",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                reason="the other files are saved and installed",
-                raises=AssertionError,
-                strict=False,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_location_empty", [False, True])
 def test_unlogged_table_matches_its_index_after_a_stop_without_their_tablespace(
     start_cluster, is_location_empty
 ):

@@ -244,7 +244,20 @@ impl StartState {
                     .with_context(|| format!("cannot write {fork}"))?;
             }
         }
-        (self.saved_files.iter()).try_for_each(|files| files.install_files(path))
+        let Some(files) = &self.saved_files else {
+            return Ok(());
+        };
+        // An empty relation beside the others could be an index that lacks its table's rows.
+        for (init_fork, _) in &self.init_forks {
+            let main_fork = init_fork.relation.with_fork(Fork::Main);
+            if files.lacks_fork(self.system_state.get_fork_path(main_fork).as_ref()) {
+                tracing::error!(
+                    "unlogged relations are empty: the last stop did not save {main_fork}"
+                );
+                return Ok(());
+            }
+        }
+        files.install_files(path)
     }
 
     /// Turns the directory from [`StartState::write_files`] into that of a writer.

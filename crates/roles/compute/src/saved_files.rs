@@ -464,6 +464,12 @@ impl SavedFiles {
         }))
     }
 
+    /// Returns whether the stop should have saved the main fork at the relative `path`, and has not.
+    /// An unconfirmed stop can precede the commit of a relation's removal or creation.
+    pub(crate) fn lacks_fork(&self, path: &Path) -> bool {
+        !self.is_unconfirmed && !self.directory.join(path).exists()
+    }
+
     /// Moves the files into the otherwise complete data directory `root`.
     pub(crate) fn install_files(&self, root: &Path) -> anyhow::Result<()> {
         for path in list_files(&self.directory, "")? {
