@@ -32,7 +32,8 @@ While writing the last fix, a developer (a model) found two cases without any fa
 - A scan with a choice selects its path again for each rescan with other parameters. It used to stay on pages if its first start was refused, so a second copy of a correlated subquery differed.
   Only a local input that exceeded its limit is remembered, until its own parameters change.
 - The leader of a parallel plan copies its changed blocks and its list of created or rewritten tables to dynamic shared memory. A worker's functions then use scan nodes where the leader's do.
-- A refusal also covers the scan's other partitions and `UNION ALL` branches, if a window or a group key lets another reference prune the refused one, or if the planner could prune more with literals instead of the scan's run-time constants: by a hash bound or a `CHECK` constraint.
+- A refusal also covers the scan's other partitions and `UNION ALL` branches, if a window or a group key lets another reference prune the refused one, or if the planner could prune more with literals instead of the scan's run-time constants.
+  Only simple comparisons with ranges of one key or short lists are known to prune equally.
   An independent tester (a model) of the first fix had rewritten one partition: a pruned reference to a window view stayed on scan nodes, and an unpruned one read pages for all partitions.
 
 | Rejected option | Reason |
@@ -47,6 +48,7 @@ While writing the last fix, a developer (a model) found two cases without any fa
 | A refusal covers all partitions of every scan | The top rows of one partition would fail a later top-N of the whole table, which is another choice |
 | A refusal covers all partitions of a scan with run-time constants | Built. An independent tester (a model) showed `58000` for a running total over partitions |
 | After a transient refusal, a rescan with other partitions returns to scan nodes | Built. The same tester showed `58000` when a third rescan needed both sets. It now stays on pages unless that could contradict scan nodes |
+| Take only hash bounds and `CHECK` constraints as pruned better by the planner | Built. Another independent tester (a model) showed different rows with `$1 IS NULL OR day = $1`, `coalesce`, and lists of over 100 values |
 | Start no workers in a transaction that writes, if the plan has a user-defined function | Each such `CREATE TABLE AS` would lose its parallelism |
 | One log for each transaction and LSN | In `REPEATABLE READ`, an outage would fail every later statement that repeats a choice |
 | Identify the statement in its snapshot's `whenTaken` | Readers use that field, and `SnapshotData` must keep its layout |

@@ -210,7 +210,8 @@ def test_cursor_changes_no_choice_after_the_loss_of_its_scan_node(start_cluster)
 @pytest.fixture(scope="module")
 def rewritten_cluster(start_module_cluster):
     cluster = start_module_cluster("--scan-nodes=1")
-    cluster.query("""CREATE TABLE loans (id int, day int, amount int) PARTITION BY LIST (day);
+    days_sql = ", ".join(map(str, range(1, 102)))
+    cluster.query(f"""CREATE TABLE loans (id int, day int, amount int) PARTITION BY LIST (day);
         CREATE TABLE loans_0 PARTITION OF loans (CHECK (day = 0)) FOR VALUES IN (0);
         CREATE TABLE loans_1 PARTITION OF loans (CHECK (day = 1)) FOR VALUES IN (1);
         INSERT INTO loans SELECT id, id % 2, id / 2 % 50 FROM generate_series(200000, 1, -1) id;
@@ -221,10 +222,13 @@ def rewritten_cluster(start_module_cluster):
         CREATE TABLE notes_0 PARTITION OF notes FOR VALUES WITH (MODULUS 2, REMAINDER 0);
         CREATE TABLE notes_1 PARTITION OF notes FOR VALUES WITH (MODULUS 2, REMAINDER 1);
         INSERT INTO fees TABLE loans; INSERT INTO notes SELECT id, id % 9, amount FROM loans;
-        ANALYZE loans, fees, notes""")
+        CREATE TABLE tags (LIKE loans) PARTITION BY LIST (day);
+        CREATE TABLE tags_0 PARTITION OF tags FOR VALUES IN (0);
+        CREATE TABLE tags_1 PARTITION OF tags FOR VALUES IN ({days_sql});
+        INSERT INTO tags TABLE loans; ANALYZE loans, fees, notes, tags""")
     cluster.flush(image_all_stripes=True)
     with block_images(cluster):
-        cluster.query("VACUUM FULL loans_1, fees_1, notes_1")
+        cluster.query("VACUUM FULL loans_1, fees_1, notes_1, tags_1")
         yield cluster
 
 
@@ -298,10 +302,23 @@ def test_rewritten_partition_fails_no_rescan_with_other_partitions(
         assert any("Row Path Reason" in scan for scan in list_columnar_scans(analyst, sql))
 
 
-def test_rewritten_partition_that_only_the_planner_prunes_changes_no_top_n(rewritten_cluster):
-    sql = "(SELECT sum(id) FROM (SELECT id FROM notes WHERE day = {} ORDER BY amount LIMIT 99) t)"
+@pytest.mark.parametrize(
+    "source_sql",
+    [
+        "notes WHERE day = {0}",
+        "fees WHERE {0} IS NULL OR day = {0}",
+        "fees WHERE day = coalesce({0}, day)",
+        "fees WHERE day = ANY (array_fill({0}, ARRAY[101]))",
+        "tags WHERE day = {0}",
+    ],
+    ids=["hash", "optional_value", "coalesce", "long_array", "long_bound"],
+)
+def test_rewritten_partition_that_only_the_planner_prunes_changes_no_top_n(
+    rewritten_cluster, source_sql
+):
+    sql = f"(SELECT sum(id) FROM (SELECT id FROM {source_sql} ORDER BY amount LIMIT 99) top)"
     with rewritten_cluster.connect(columnar="prefer") as analyst:
-        [(day,)] = analyst.execute("SELECT min(day) FROM notes_0")
+        [(day,)] = analyst.execute(f"SELECT min(day) FROM {source_sql.split()[0]}_0")
         analyst.execute(f"SET app.day = {day}")
         setting_sql = "current_setting('app.day')::int"
         with pytest.raises(errors.SystemError, match="not yet written as Parquet"):

@@ -50,7 +50,7 @@ pub use self::postgres_aggregate::read_support_functions;
 pub use self::postgres_function::{
     SETTING_NAMES, has_impure_call, is_pure_expression, is_user_function_call, read_setting,
 };
-pub use self::pruning::has_only_prunable_constraints;
+pub use self::pruning::{has_only_prunable_constraints, is_prunable_condition};
 use self::shared_cte::SharedCtes;
 pub use self::source::{build_filter, check_join_key};
 pub use self::system_columns::{

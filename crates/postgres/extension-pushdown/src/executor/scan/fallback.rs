@@ -13,7 +13,9 @@ use crate::executor::local_input::get_subplan_state;
 use crate::executor::row_order::classify_subplans;
 use crate::executor::{get_scan, is_columnar_scan, list_plan_inputs};
 use crate::nodes::{Pointer, read_list};
-use crate::translate::{has_only_prunable_constraints, open_locked_relation};
+use crate::translate::{
+    has_only_prunable_constraints, is_prunable_condition, open_locked_relation,
+};
 
 impl ColumnarScan {
     /// Returns `None` if the row path cannot give another valid result than scan nodes.
@@ -45,14 +47,19 @@ impl ColumnarScan {
     }
 
     fn may_prune_less_than_planner(&self, signature: &Signature) -> bool {
-        !self.fragment.runtime_constants.is_empty()
+        let constants = &self.fragment.runtime_constants;
+        let has_unprunable_leaf = || {
+            !(signature
+                .list_grouped_tables()
+                .all(has_only_prunable_constraints)
+                && (self.fragment.source.list_conditions().iter())
+                    .all(|condition| is_prunable_condition(condition.clause, constants)))
+        };
+        !constants.is_empty()
+            && signature.list_grouped_tables().next().is_some()
             && (self.attempts.missing_index.is_some()
                 || signature.has_union
-                || *self.has_unprunable_leaf.get_or_init(|| {
-                    !signature
-                        .list_grouped_tables()
-                        .all(has_only_prunable_constraints)
-                }))
+                || *self.has_unprunable_leaf.get_or_init(has_unprunable_leaf))
     }
 
     /// Returns false if the answer must be discarded, because a parallel worker has read pages since the request.
