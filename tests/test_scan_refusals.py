@@ -323,3 +323,11 @@ def test_rewritten_partition_that_only_the_planner_prunes_changes_no_top_n(
         setting_sql = "current_setting('app.day')::int"
         with pytest.raises(errors.SystemError, match="not yet written as Parquet"):
             analyst.execute(f"SELECT {sql.format(day)}, {sql.format(setting_sql)}")
+
+
+@pytest.mark.xfail(reason="any CHECK constraint counts as pruning", raises=errors.SystemError)
+def test_rewritten_partition_with_a_constraint_fails_no_running_average(rewritten_cluster):
+    sql = """SELECT (SELECT avg(amount::float8) FROM loans WHERE day <= last_day)
+        FROM generate_series(0, 1) last_day"""
+    with rewritten_cluster.connect(columnar="prefer") as analyst:
+        assert analyst.execute(sql).fetchall() == [(24.5,), (24.5,)]
