@@ -12,4 +12,4 @@ A location that had become an empty directory, as after an unmount, had that eff
 
 **Open.** That stop still exits with 0. The check skips unconfirmed stops, whose files can lack a relation that the log has.
 
-**Test.** `test_unlogged_table_matches_its_index_after_a_stop_without_their_tablespace` in `tests/test_interrupted_stops.py`.
+**Test.** `test_unlogged_table_matches_its_index_after_a_stop_without_their_tablespace` in `tests/test_interrupted_stops.py`. The expected failure before it shows the exit status.

@@ -251,10 +251,8 @@ def test_stop_before_a_majority_has_the_first_record_keeps_unlogged_rows(start_c
     assert cluster.query(COUNT_SESSIONS) == [(1000,)]
 
 
-@pytest.mark.parametrize("is_location_empty", [False, True])
-def test_unlogged_table_matches_its_index_after_a_stop_without_their_tablespace(
-    start_cluster, is_location_empty
-):
+def stop_without_tablespace(start_cluster, is_location_empty):
+    """Returns the cluster, and whether the stop has succeeded."""
     cluster = start_cluster(
         FAST_STORE, "--set=allow_in_place_tablespaces=on", "--set=autovacuum=off"
     )
@@ -271,6 +269,21 @@ def test_unlogged_table_matches_its_index_after_a_stop_without_their_tablespace(
         location.symlink_to("absent")
     with suppress(RuntimeError):
         cluster.run_local_command("stop", "writer1")
+        return cluster, True
+    return cluster, False
+
+
+@pytest.mark.xfail(reason="only the next writer notices", raises=AssertionError, strict=False)
+def test_stop_fails_if_a_tablespace_has_lost_its_files(start_cluster):
+    _, has_succeeded = stop_without_tablespace(start_cluster, is_location_empty=True)
+    assert not has_succeeded
+
+
+@pytest.mark.parametrize("is_location_empty", [False, True])
+def test_unlogged_table_matches_its_index_after_a_stop_without_their_tablespace(
+    start_cluster, is_location_empty
+):
+    cluster, _ = stop_without_tablespace(start_cluster, is_location_empty)
     cluster.start()
     with cluster.connect() as connection:
         expected_rows = connection.execute("SELECT id FROM sessions WHERE id + 0 = 7").fetchall()
