@@ -379,6 +379,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`pg_dump -j` through `reader_dsn` failed or mixed two snapshots](bug-parallel-dump-readers.md)
 - [A reader's parallel worker did not check freshness in a page wait](bug-parallel-worker-page-wait.md)
 - [A partial download disabled a standby](bug-partial-download.md)
+- [An unlogged table disagreed with its index after a tablespace lost its files](bug-partial-unlogged-files.md)
 - [One partitioned storage node stopped writes and readers](bug-partitioned-follower.md)
 - [remove-nodes left only a follower that could not reach the log](bug-partitioned-last-follower.md)
 - [A scan node that was cut off from the log stopped garbage collection](bug-partitioned-scan-node-pin.md)
@@ -518,6 +519,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A temporary table filled a reader's disk and ended all sessions](bug-temporary-data-fills-reader.md)
 - [A reader could not drop a temporary table after its operator class](bug-temporary-index-operator-class.md)
 - [A temporary table delayed a stop during a storage outage](bug-temporary-table-blocks-stop.md)
+- [No writer could start after about 2,000 elections](bug-term-history-size.md)
 - [Fault runs timed out on a postponed stop](bug-terminate-fault-timeout.md)
 - [TimescaleDB refused a reader's CREATE TEMP TABLE AS](bug-timescaledb-temporary-table.md)
 - [A new password, or a database's name, broke the tools' login](bug-tool-login.md)
