@@ -686,6 +686,32 @@ def test_node_exits_with_a_failure_unless_it_has_uploaded_unlogged_rows(start_cl
     cluster.set_store_faults()
 
 
+@pytest.mark.xfail(
+    reason="a request after the upload fails the stop", raises=AssertionError, strict=False
+)
+def test_node_exits_with_success_if_the_store_fails_after_its_upload(start_cluster):
+    is_uploaded = threading.Event()
+
+    def forward_until_upload(request):
+        is_forwarded = not is_uploaded.is_set()
+        if request.method == "PUT" and re.search("/writer/.*/0$", request.path):
+            is_uploaded.set()
+        return is_forwarded
+
+    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=6s")
+    cluster.kill_nodes("writer1")
+    with (
+        record_store_requests(cluster, forward_until_upload) as (config_path, _),
+        cluster.run_node_process("writer1", config_path) as writer,
+    ):
+        query_when_available(cluster, CREATE_SESSIONS)
+        writer.terminate()
+        exit_status = writer.wait(timeout=120)
+    cluster.start_node("writer1")
+    [(row_count,)] = query_when_available(cluster, COUNT_SESSIONS)
+    assert (row_count, exit_status) == (1000, 0)
+
+
 def test_local_stop_fails_if_no_other_writer_would_wait_for_the_upload(start_cluster):
     cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=10s")
     cluster.query(CREATE_SESSIONS)

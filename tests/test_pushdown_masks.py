@@ -335,3 +335,20 @@ def test_nested_masks_that_are_too_large_take_the_row_path(session):
     actual = get_outcome(session, sql, set())
     assert read_peak_kib() - earlier_peak_kib < 100 * 1024
     assert actual == expected
+
+
+@pytest.mark.xfail(
+    reason="the scan fails because it cannot resume",
+    raises=psycopg.errors.FeatureNotSupported,
+    strict=False,
+)
+def test_a_failing_parameter_of_a_correlated_join_raises_its_own_error(session):
+    session.execute("""SET join_collapse_limit = 1; SET enable_nestloop = off;
+        SET lakeshared.min_columnar_table_size = 0; SET statement_timeout = '1min'""")
+    sql = """SELECT 6 / o.amount FROM rules o WHERE (o.kind < ANY (
+        SELECT r.kind FROM rules r RIGHT JOIN (VALUES (1), (2)) copies ON true
+        WHERE r.amount = 6 / o.amount)) IS NOT false"""
+    for mode in ["off", "prefer"]:
+        session.execute(f"SET lakeshared.columnar = {mode}")
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            session.execute(sql)

@@ -1,6 +1,7 @@
 """No command and no check reports redundancy that the cluster lacks, and none blocks its repair."""
 
 import re
+import socket
 import subprocess
 import time
 from contextlib import ExitStack
@@ -93,6 +94,49 @@ def test_joined_node_encrypts_with_the_key_of_the_cluster():
         keys = {request.headers.get(header) for request in requests if request.method == "PUT"}
         deployment.kill_nodes("storage2")
     assert keys == {"alias/ledger"}
+
+
+@pytest.mark.xfail(reason="the first removal deletes the name", raises=AssertionError, strict=False)
+def test_removal_of_a_joined_node_can_be_repeated():
+    with run_deployment() as deployment:
+        deployment.run_join_command("log2", "log")
+        wait_until(
+            lambda: "log2" in wait_for_node_reports(deployment.config_path), "log2 is listed"
+        )
+        deployment.kill_nodes("log2")
+        deployment.run_command("remove-nodes", "log2")
+        command = [get_program("lakeshared"), "remove-nodes", "log2"]
+        command.append(f"--config={deployment.config_path}")
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+        # The teardown stops the log first, which would delay the writer's stop.
+        deployment.kill_nodes("writer1")
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(
+    reason="a joined scan node without shards is not listed", raises=AssertionError, strict=False
+)
+def test_status_lists_a_replaced_joined_node_that_runs_again():
+    def is_listed():
+        return "scan3" in wait_for_node_reports(deployment.config_path)
+
+    def is_listening():
+        with socket.socket() as client:
+            client.settimeout(5)
+            return client.connect_ex((f"127.0.1.{deployment.host_count}", deployment.port)) == 0
+
+    with run_deployment("--option=repair.delay=2s", scan=2) as deployment:
+        deployment.run_join_command("scan3", "scan")
+        wait_until(lambda: count_log_entries(deployment, "scan3 loads"), "scan3 loads its shards")
+        deployment.kill_nodes("scan3")
+        wait_until(lambda: not is_listed(), "scan3 is replaced")
+        # The node returns at the same address.
+        deployment.host_count -= 1
+        deployment.run_join_command("scan3", "scan")
+        wait_until(is_listening, "scan3 accepts connections")
+        names = list(wait_for_node_reports(deployment.config_path))
+        deployment.kill_nodes("writer1", "scan3")
+    assert "scan3" in names
 
 
 def test_removal_moves_the_shards_after_another_change_has_switched():

@@ -145,6 +145,27 @@ def test_error_of_require_names_the_cause_of_a_transient_refusal(start_cluster):
                 analyst.execute(sql)
 
 
+@pytest.mark.xfail(
+    reason="a statement keeps only the reason of its last refusal",
+    raises=AssertionError,
+    strict=False,
+)
+def test_repeated_refusal_names_no_relation_of_another_scan(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--config=storage.flush_interval=1h")
+    cluster.query("""CREATE TABLE loans AS SELECT generate_series(1, 10000) AS id;
+        CREATE TABLE borrowers AS TABLE loans; ANALYZE""")
+    cluster.flush(image_all_stripes=True)
+    borrower_sql = EARLIEST_ID_SQL.replace("loans", "borrowers")
+    sql = f"SELECT ({EARLIEST_ID_SQL}), ({borrower_sql}), ({EARLIEST_ID_SQL})"
+    with block_images(cluster), cluster.connect(columnar="prefer") as analyst:
+        cluster.query("VACUUM FULL loans, borrowers")
+        [(file_number,)] = cluster.query("SELECT pg_relation_filenode('borrowers')")
+        scans = list_columnar_scans(analyst, sql)
+    for scan in scans:
+        if "loans" in str(scan):
+            assert f"/{file_number})" not in scan.get("Row Path Reason", "")
+
+
 def test_rewritten_table_fails_no_choice_in_other_partitions_or_tables(start_cluster):
     cluster = start_cluster("--scan-nodes=1", "--config=storage.flush_interval=1h")
     cluster.query("CREATE TABLE loans (id int, day int, amount int) PARTITION BY LIST (day)")
