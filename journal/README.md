@@ -406,6 +406,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The proxy lost track of pending requests](bug-proxy-reply-order.md)
 - [A new login got a connection that the server would have refused](bug-proxy-reused-login.md)
 - [State that reached a proxy's next client](bug-proxy-session-leaks.md)
+- [Two tests of the proxy required that no connection is replaced](bug-proxy-tests-expect-same-backends.md)
 - [An idle asyncpg client keeps its server connection](bug-proxy-unsynced-prepare.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
 - [A read-only query stalled ingest while it pruned](bug-pruning-stalls-ingest.md)

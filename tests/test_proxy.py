@@ -94,20 +94,33 @@ def test_login_needs_the_current_password_and_privileges(cluster, connect, tmp_p
 @pytest.mark.parametrize("role", ["writer", "reader"])
 def test_settings_and_role_follow_their_client_and_reach_no_other(connect, role):
     log_in = partial(connect, role, user="clerk", password="sécret")
-    session = log_in()
-    initial_state = session.execute(SESSION_STATE).fetchone()
-    session.execute("SET client_encoding = LATIN1")
-    session.execute("""SET ROLE auditor; SET app.tenant = 'd''é'; SET search_path = "a, b", c""")
-    pid = get_pid(session)
-    other_sessions = []
-    for _ in range(POOL_SIZE * (2 if role == "reader" else 1)):
-        other_sessions.append(log_in())
-        other_sessions[-1].execute("BEGIN")
-        assert other_sessions[-1].execute(SESSION_STATE).fetchone() == initial_state
-    assert pid in map(get_pid, other_sessions)
-    for other in other_sessions:
-        other.execute("SET app.tenant = 'other'; COMMIT")
-    assert session.execute(SESSION_STATE).fetchone() == ("auditor", "d'é", '"a, b", c', "LATIN1")
+
+    def check_next_clients():
+        session = log_in()
+        initial_state = session.execute(SESSION_STATE).fetchone()
+        session.execute("SET client_encoding = LATIN1")
+        session.execute(
+            """SET ROLE auditor; SET app.tenant = 'd''é'; SET search_path = "a, b", c"""
+        )
+        pid = get_pid(session)
+        other_sessions = []
+        for _ in range(POOL_SIZE * (2 if role == "reader" else 1)):
+            other_sessions.append(log_in())
+            other_sessions[-1].execute("BEGIN")
+            assert other_sessions[-1].execute(SESSION_STATE).fetchone() == initial_state
+        is_reused = pid in map(get_pid, other_sessions)
+        for other in other_sessions:
+            other.execute("SET app.tenant = 'other'; COMMIT")
+        assert session.execute(SESSION_STATE).fetchone() == (
+            "auditor",
+            "d'é",
+            '"a, b", c',
+            "LATIN1",
+        )
+        return is_reused
+
+    # The proxy replaces a connection whose previous client is slow to leave it.
+    wait_until(check_next_clients, "another client has got the session's backend")
 
 
 def test_revoked_default_role_reaches_no_new_client(cluster, connect):
@@ -232,9 +245,14 @@ def test_code_compiled_with_a_search_path_reaches_no_other_client(connect, role,
             session.execute("ROLLBACK")
         return results
 
-    first_results = run_on_every_backend("first")
-    assert set(first_results.values()) == {"1"}
-    assert run_on_every_backend("second") == dict.fromkeys(first_results, "2")
+    def check_both_schemas():
+        first_results, second_results = map(run_on_every_backend, ["first", "second"])
+        assert set(first_results.values()) == {"1"}
+        assert set(second_results.values()) == {"2"}
+        return first_results.keys() == second_results.keys()
+
+    # The proxy replaces a connection whose previous client is slow to leave it.
+    wait_until(check_both_schemas, "the same backends have served both schemas")
 
 
 @pytest.mark.usefixtures("tenant_schemas")
