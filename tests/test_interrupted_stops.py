@@ -258,6 +258,9 @@ def stop_without_tablespace(start_cluster, is_location_empty):
     )
     cluster.query("CREATE TABLESPACE archive LOCATION ''")
     cluster.query(f"{CREATE_SESSIONS}; CREATE INDEX ON sessions (id) TABLESPACE archive")
+    cluster.query("CREATE DATABASE other")
+    with cluster.connect(dbname="other") as connection:
+        connection.execute(CREATE_SESSIONS)
     # The next server has no dirty page of the index, which would fail its last checkpoint.
     cluster.run_local_command("stop", "writer1")
     cluster.start()
@@ -291,6 +294,14 @@ def test_unlogged_table_matches_its_index_after_a_stop_without_their_tablespace(
         assert (
             connection.execute("SELECT id FROM sessions WHERE id = 7").fetchall() == expected_rows
         )
+
+
+def test_lost_tablespace_keeps_the_unlogged_rows_of_other_databases(start_cluster):
+    cluster, _ = stop_without_tablespace(start_cluster, is_location_empty=True)
+    cluster.start()
+    assert cluster.query(COUNT_SESSIONS) == [(0,)]
+    with cluster.connect(dbname="other") as connection:
+        assert connection.execute(COUNT_SESSIONS).fetchall() == [(1000,)]
 
 
 def test_shutdown_of_only_the_server_without_a_log_majority_keeps_unlogged_rows(start_cluster):

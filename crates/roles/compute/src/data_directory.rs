@@ -1,5 +1,6 @@
 //! Builds PostgreSQL's data directory from storage.
 
+use std::collections::BTreeSet;
 use std::fs::{File, Permissions};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
@@ -248,16 +249,19 @@ impl StartState {
             return Ok(());
         };
         // An empty relation beside the others could be an index that lacks its table's rows.
+        let mut incomplete_databases = BTreeSet::new();
         for (init_fork, _) in &self.init_forks {
             let main_fork = init_fork.relation.with_fork(Fork::Main);
-            if files.lacks_fork(self.system_state.get_fork_path(main_fork).as_ref()) {
+            let database = init_fork.relation.database;
+            if files.lacks_fork(self.system_state.get_fork_path(main_fork).as_ref())
+                && incomplete_databases.insert(database.to_string())
+            {
                 tracing::error!(
-                    "unlogged relations are empty: the last stop did not save {main_fork}"
+                    "the unlogged relations of database {database} are empty: the last stop did not save {main_fork}"
                 );
-                return Ok(());
             }
         }
-        files.install_files(path)
+        files.install_files(path, &incomplete_databases)
     }
 
     /// Turns the directory from [`StartState::write_files`] into that of a writer.

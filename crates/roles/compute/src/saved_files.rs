@@ -470,9 +470,18 @@ impl SavedFiles {
         !self.is_unconfirmed && !self.directory.join(path).exists()
     }
 
-    /// Moves the files into the otherwise complete data directory `root`.
-    pub(crate) fn install_files(&self, root: &Path) -> anyhow::Result<()> {
+    /// Moves the files into the otherwise complete data directory `root`. `skipped_databases` has
+    /// the directory names of the databases whose files are omitted.
+    pub(crate) fn install_files(
+        &self,
+        root: &Path,
+        skipped_databases: &BTreeSet<String>,
+    ) -> anyhow::Result<()> {
         for path in list_files(&self.directory, "")? {
+            let directory = path.parent().unwrap_or(&path);
+            if (skipped_databases.iter()).any(|name| directory.ends_with(name)) {
+                continue;
+            }
             let destination = root.join(&path);
             // The log can lack a relation's creation or hold its removal, and no counters were saved.
             if self.is_unconfirmed && !get_init_fork_path(&destination).exists() {
