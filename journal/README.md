@@ -252,6 +252,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An owner that could not upload kept its shards](bug-failing-owner.md)
 - [A failover needed the credential service](bug-failover-credentials.md)
 - [An outer join `ON false` tested every pair of rows](bug-false-join-condition.md)
+- [A stop fails although the unlogged rows are safe](bug-false-stop-failure.md)
 - [Two fault tests depended on the speed of their set-up](bug-fault-tests-setup-races.md)
 - [FETCH under as_of needed a writer after a role change](bug-fetch-needs-writer.md)
 - [The manual said that `finalize-upgrade` names every node of an earlier release](bug-finalize-equal-format.md)
@@ -313,6 +314,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The aggregate cache's background runs could not be seen or stopped](bug-invisible-background-runs.md)
 - [An error in the join search lost its SQLSTATE](bug-join-search-error.md)
 - [A join that outputs compressed values was slow](bug-join-split-slowdown.md)
+- [Two commands forget a joined node](bug-joined-node-commands.md)
 - [A joined node uploaded without the cluster's KMS key](bug-joined-node-kms-key.md)
 - [A large column default exhausted the memory of every storage node](bug-large-column-default.md)
 - [Sorting a list of large numerics outlasted its cancellation](bug-large-numeric-comparison.md)
@@ -424,6 +426,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A text filter was refused after its first row](bug-refusal-after-first-row.md)
 - [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
 - [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
+- [A repeated refusal names another table](bug-refusal-names-other-table.md)
 - [A refused COMMIT advanced its replication origin](bug-refused-commit-advances-origin.md)
 - [A refused `CREATE DATABASE` left its copy in storage](bug-refused-create-database.md)
 - [A refused `DROP TABLESPACE` left the tablespace unusable](bug-refused-drop-tablespace.md)
@@ -448,6 +451,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A restore treated an unreachable source as lost](bug-restore-unreachable-source.md)
 - [A restore took a refused connection for a stopped source](bug-restore-without-proof.md)
 - [A restore copied images with outdated columns](bug-restored-image-columns.md)
+- [A scan reports that it cannot resume instead of a row's error](bug-resume-hides-row-error.md)
 - [A resumed drain waited for a stopped scan node](bug-resumed-drain-stopped-node.md)
 - [A resumed scan skipped rows in another order](bug-resumed-scan-order.md)
 - [A paused sweep could delete files of a recreated cluster](bug-retired-sweep-of-recreated-cluster.md)
