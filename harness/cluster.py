@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -218,6 +219,11 @@ class Cluster:
     @contextmanager
     def run_node_process(self, name: str, config_path: Path) -> Iterator[subprocess.Popen[bytes]]:
         """Runs a process as the node `name`, with its own configuration and an empty disk."""
+        # `local stop` returns once the process has released its lock, which precedes its exit.
+        for node in self.list_nodes():
+            if node.name == name and node.pid is None and node.metrics_address:
+                port = int(node.metrics_address.rpartition(":")[2])
+                wait_until(partial(is_port_free, port), f"{name} has released port {port}")
         with (
             tempfile.TemporaryDirectory(dir=self.directory) as directory,
             (self.directory / "logs" / f"{name}.log").open("ab") as log_file,
