@@ -62,5 +62,5 @@ and after one row 0.16 s instead of 0.30 s.
 **Test.** `tests/test_scan_choice_scope.py` and `tests/test_scan_refusals.py`. No test covers the refusals of an old snapshot, a dropped table or a TOAST value.
 
 **Open.** The rule for partitions is conservative. Until a rewritten partition has its image, a statement that first chose among other partitions gets `58000` if its next scan has a window or order-sensitive groups,
-or has run-time constants together with a `CHECK` constraint, a default partition or a complex condition. Such a running total worked before. A tester measured 1.1 to 1.5 s until the image of 200,000 rows. The error stays, since the
+or has run-time constants together with a `CHECK` constraint, a default partition, a bound with several values or columns, or a complex condition. (A short list bound was meant to pass, but `is_prunable_bound` seems to expect a `Const` where PostgreSQL has an `ArrayExpr`.) Such a running total worked before. A tester measured 1.1 to 1.5 s until the image of 200,000 rows. The error stays, since the
 alternative was a wrong answer. The expected failure is `test_rewritten_partition_with_a_constraint_fails_no_running_average`.
